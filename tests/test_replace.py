@@ -130,3 +130,37 @@ def test_a_host_that_cannot_reach_the_new_disk_is_named_and_not_stranded(cluster
 
     (beta.folder / "lun").symlink_to(cluster.folder / "new.sock")
     eventually(lambda: is_whole(beta, [new, *cluster.disks[1:]]), ROUND)
+
+
+def test_a_replacement_is_refused_the_address_of_another_place(cluster, hosts):
+    alpha, _ = hosts
+    cluster.swap_disk(1)
+    eventually(lambda: alpha.status()["disks"][1]["state"] == "empty")
+    code, events = command(alpha, "replace", "2", cluster.disks[1], "--vacated")
+    assert code == 2 and "is where disk 1 is" in events[-1]["message"], events
+
+
+def test_a_daemon_starts_though_its_note_has_one_address_twice(cluster):
+    """As a replacement by release 0.5.0 could leave it, or one through another path."""
+    cluster.format()
+    alpha = with_state(cluster, "alpha")
+    boot(alpha)
+    new = cluster.add_disk("new")
+    assert command(alpha, "replace", "2", new)[0] == 0
+    shut_down(alpha)
+    note = alpha.folder / "state" / "disks"
+    lines = note.read_text().splitlines()
+    lines[3] = new
+    note.write_text("".join(line + "\n" for line in lines))
+    boot(alpha)
+    assert [disk["state"] for disk in alpha.status()["disks"]] == ["ok", "foreign", "ok"]
+
+
+def test_a_replacement_that_has_retired_the_old_disk_does_not_say_refused(cluster, hosts):
+    alpha, _ = hosts
+    new = cluster.add_disk("new")
+    running = alpha.start_tenure("disk", "replace", "2", new)
+    eventually(lambda: addresses(alpha)[2] == new, 3 * ROUND)
+    cluster.servers[new].kill()
+    message = running.communicate(timeout=6 * ROUND)[1]
+    assert running.returncode == 69 and "The old disk is retired" in message, message

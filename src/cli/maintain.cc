@@ -28,6 +28,7 @@ struct Arguments {
   std::optional<uint32_t> will_sectors;
   bool forget_lost = false;
   bool keep_lost = false;
+  bool none_restored = false;
   bool restored = false;
   bool date_is_right = false;
   bool add_disks = false;
@@ -47,7 +48,7 @@ std::string describe(const Maintained& done, const std::vector<size_t>& without)
   if (done.upgraded) text += "\nThe disks now have format 3, which earlier releases cannot use.";
   if (done.disks_added > 0)
     text += fmt::format("\nThe cluster now has {} disks. List them on every host, in that order.",
-                        cluster.disks);
+                        done.disks);
   if (done.ids_given_up > 0) {
     text +=
         fmt::format("\nSpare host IDs given up, so that it fits on them: {}.", done.ids_given_up);
@@ -101,6 +102,7 @@ int maintain_disks(const Arguments& arguments) {
                              .will_sectors = arguments.will_sectors,
                              .forget_lost = arguments.forget_lost,
                              .keep_lost = arguments.keep_lost,
+                             .none_restored = arguments.none_restored,
                              .restored = arguments.restored,
                              .date_is_right = arguments.date_is_right,
                              .add_disks = arguments.add_disks,
@@ -165,6 +167,12 @@ void add_maintain(CLI::App& app, Invocation& invocation) {
       .add_flag("--keep-lost", arguments->keep_lost,
                 "Keep the guests on that list: most disks are not from a backup")
       ->excludes("--forget-lost");
+  // Lets the guests be kept after several arrays have failed in turn. Off, because a restored disk
+  // looks like one that was down. See journal/bugs/K715.md.
+  command
+      .add_flag("--none-restored", arguments->none_restored,
+                "Disks that are behind the rest were only down")
+      ->needs("--keep-lost");
   // Off, because hosts on retired LUNs could run beside the others. See journal/bugs/R521.md.
   command.add_flag("--restored", arguments->restored,
                    "Disks from before their repairs were restored, and are no retired LUNs");
@@ -174,7 +182,7 @@ void add_maintain(CLI::App& app, Invocation& invocation) {
                    "This machine's date is right, though the disks are ahead of it");
   // Off, so that a longer list never changes the cluster by mistake. See journal/more-disks.md.
   command.add_flag("--add-disks", arguments->add_disks,
-                   "Add the blank disks that end the list, to make 3 or 5");
+                   "Add the list's blank disks, to make 3 or 5");
   command.add_option("--without", arguments->without, "A disk that is down, by number. Repeatable")
       ->transform(decimal())
       ->check(CLI::Range(size_t{0}, kMaxDisks - 1))

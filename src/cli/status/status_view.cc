@@ -140,6 +140,8 @@ std::string disk_table(const Status& status) {
                         printable(disk.address),
                         disk.detail.empty() ? "" : "  " + printable(disk.detail));
     if (!votes(disk)) footer += describe_vote(disk, number) + "\n";
+    if (!disk.progress.empty())
+      footer += fmt::format("Disk {}: {}\n", number, printable(disk.progress));
     footer += advice(disk, number);
   }
   if (std::ranges::count(status.disks, "empty", &Status::Disk::state) == std::ssize(status.disks))

@@ -17,7 +17,8 @@ class DiskList {
   // For a caller that opens each place's disk in its own way.
   using Opener = std::function<Result<std::unique_ptr<Disk>>(size_t place)>;
   static Result<DiskList> open(const std::vector<std::string>& addresses, const Opener& opener);
-  // The same for a list that may have followed only one of two disks that were added or removed.
+  // The same for a list that may have followed only one of two disks that were added or removed,
+  // or in which a disk has moved to the address of one that is blank.
   static Result<DiskList> open_moved(const std::vector<std::string>& addresses,
                                      const Opener& opener);
 

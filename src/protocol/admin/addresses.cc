@@ -12,26 +12,59 @@ constexpr Duration kRetryAfter = 100ms;
 constexpr Duration kFirstRest = 250ms;
 constexpr Duration kLongestRest = 8s;
 constexpr Duration kRestWhileJoining = 3s;
+constexpr Duration kRestAfterALook = 2s;
+// For a loss that breaks no connection.
+constexpr Duration kLookAtTheBookEvery = 1min;
+constexpr int64_t kCaretakers = 3;
+
+Task<Reading> read_copies(Disks& disks, Lane lane) {
+  ReadOptions options(From::kAll, lane);
+  options.takes_any_copy = true;
+  return read(disks, Layout::kAddresses, options);
+}
+
+AddressBook book_on(DiskSet places, const Reading& reading, ClusterId origin) {
+  AddressBook book;
+  for (const size_t place : places_in(places)) {
+    Bytes sectors;
+    for (SectorNo sector = Layout::kAddresses.first; sector < Layout::kAddresses.end(); ++sector)
+      std::ranges::copy(reading.copy(place, sector), std::back_inserter(sectors));
+    book.absorb(sectors, origin);
+  }
+  return book;
+}
+
+// Returns whether some disk was behind. It writes only the sectors that were.
+Task<bool> mend_addresses(Disks& disks) {
+  const ClusterId origin = disks.cluster().origin;
+  const Reading reading = co_await read_copies(disks, Lane::kHint);
+  const Extent newest = book_on(reading.answered(), reading, origin).encode(origin);
+  bool was_behind = false;
+  for (const size_t place : places_in(reading.answered() & disks.taking_writes())) {
+    const Extent own = book_on(DiskSet().set(place), reading, origin).encode(origin);
+    std::vector<Extent> lacking;
+    for (SectorNo index = 0; index < range_of(newest).count; ++index) {
+      if (!std::ranges::equal(sector_at(*own.data, index), sector_at(*newest.data, index)))
+        lacking.push_back(part_of(newest, {newest.first + index}));
+    }
+    if (lacking.empty()) continue;
+    was_behind = true;
+    disks.scheduler().reached("places: mended the addresses");
+    co_await disks[place].write(std::move(lacking), Lane::kHint);
+  }
+  co_return was_behind;
+}
 
 }  // namespace
 
 Task<AddressBook> read_addresses(Disks& disks) {
-  ReadOptions options(From::kAll);
-  options.takes_any_copy = true;
-  const Reading reading = co_await read(disks, Layout::kAddresses, options);
-  AddressBook book;
-  for (const size_t place : places_in(reading.answered())) {
-    Bytes sectors;
-    for (SectorNo sector = Layout::kAddresses.first; sector < Layout::kAddresses.end(); ++sector)
-      std::ranges::copy(reading.copy(place, sector), std::back_inserter(sectors));
-    book.absorb(sectors, disks.cluster().origin);
-  }
-  co_return book;
+  const Reading reading = co_await read_copies(disks, Lane::kBallot);
+  co_return book_on(reading.answered(), reading, disks.cluster().origin);
 }
 
-Task<bool> write_addresses(Disks& disks, AddressBook book) {
+Task<bool> write_addresses(Disks& disks, AddressBook book, Range part) {
   Scheduler& scheduler = disks.scheduler();
-  const std::vector<Extent> extents{book.encode(disks.cluster().origin)};
+  const std::vector<Extent> extents{part_of(book.encode(disks.cluster().origin), part)};
   DiskSet written;
   Signal changed(scheduler);
   const auto write = [&](size_t place) -> Task<> {
@@ -50,9 +83,7 @@ Task<bool> write_addresses(Disks& disks, AddressBook book) {
 }
 
 Generation next_version(Roster& roster, const AddressBook& book) {
-  Generation version = std::max(roster.clock().next(), book.plan.version + 1);
-  for (const AddressBook::Entry& entry : book.disks) version = std::max(version, entry.version + 1);
-  return version;
+  return std::max(roster.clock().next(), book.version() + 1);
 }
 
 Task<bool> publish_address(Disks& disks, Roster& roster, RawDisk& fresh, size_t place) {
@@ -67,7 +98,32 @@ Task<bool> publish_address(Disks& disks, Roster& roster, RawDisk& fresh, size_t 
   entry.version = next_version(roster, book);
   entry.address = fresh.address();
   if (!co_await fresh.write(book.encode(disks.cluster().origin))) co_return false;
-  co_return co_await write_addresses(disks, std::move(book));
+  co_return co_await write_addresses(disks, std::move(book), AddressBook::kDisks);
+}
+
+bool is_a_caretaker(const Roster& roster, HostId own_id) {
+  return std::ranges::count_if(roster.live_ids(), [=](HostId id) { return id < own_id; }) <
+         kCaretakers;
+}
+
+// A mend may land on top of a newer entry, so each is followed by another look.
+Task<> keep_mending_addresses(Disks& disks, Roster& roster, HostId own_id) {
+  Scheduler& scheduler = disks.scheduler();
+  using Numbers = std::array<uint32_t, kMaxDisks>;
+  const auto sessions = [&] {
+    Numbers numbers{};
+    for (const size_t place : places_in(disks.all())) numbers[place] = disks[place].session();
+    return numbers;
+  };
+  // No disk moves without a new copy number.
+  co_await disks.changed().until([&] { return roster.board().marks().copies != Numbers(); });
+  for (Numbers seen{};; co_await scheduler.sleep(kRestAfterALook)) {
+    co_await disks.changed().until([&] { return sessions() != seen; },
+                                   scheduler.now() + kLookAtTheBookEvery);
+    seen = sessions();
+    if (!is_a_caretaker(roster, own_id) || !scheduler.defends("addresses-are-mended")) continue;
+    if (co_await mend_addresses(disks)) seen = {};
+  }
 }
 
 // A leader that dies as a change ends may have left a step that the next one takes back. So a disk

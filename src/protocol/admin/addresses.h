@@ -8,15 +8,20 @@ namespace tenure {
 
 // From a majority, and any other disk that keeps up.
 Task<AddressBook> read_addresses(Disks& disks);
-// To every disk that this host uses, even one that is out: a host with an old list may reach no
-// other. Returns whether a majority has it. Only the holder of a lease on the disks may call it.
-Task<bool> write_addresses(Disks& disks, AddressBook book);
+// Writes that part of the book to every disk that this host uses, even one that is out: a host with
+// an old list may reach no other. Returns whether a majority has it.
+Task<bool> write_addresses(Disks& disks, AddressBook book, Range part);
 // Above every version in the book.
 Generation next_version(Roster& roster, const AddressBook& book);
 
 // Tells every host where that place's next disk is. Call it before any host can miss that disk.
 // `fresh` gets the book too, and need not have its header yet.
 Task<bool> publish_address(Disks& disks, Roster& roster, RawDisk& fresh, size_t place);
+
+// Whether this member is one of the few that look after the book and the retired disks.
+bool is_a_caretaker(const Roster& roster, HostId own_id);
+// For a member. Gives the book back to a disk that was repaired, restored, damaged or down.
+Task<> keep_mending_addresses(Disks& disks, Roster& roster, HostId own_id);
 
 // For a member. Their LUNs can then be unmapped.
 Task<> keep_closing_disks_that_left(Disks& disks, DiskPlaces& places);

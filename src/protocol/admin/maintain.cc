@@ -126,7 +126,7 @@ class Maintenance {
 
  private:
   Task<Chore<>> read_and_plan() {
-    Chore<> done = co_await bench_.read_labels();
+    Chore<> done = co_await bench_.read_labels(options_.add_disks);
     if (done) done = as(Setback::kRefused, plan());
     co_return done ? check_no_run_elsewhere() : done;
   }
@@ -195,11 +195,18 @@ class Maintenance {
            (label.cluster.revision + 1 == result_.cluster.revision || was_about_to_open(label));
   }
 
-  // Whether every disk may lack something that a majority had.
-  bool are_from_a_backup() const {
+  // Whether this machine has seen more than the disks show.
+  bool are_behind_this_machine() const {
     const Cluster last = bench_.last_cluster();
     return options_.newest_seen(last).floor > last.floor ||
-           options_.last_renewal(last) > date_of_wills() || may_have_lost_a_hosts_writes(remains_);
+           options_.last_renewal(last) > date_of_wills();
+  }
+
+  // Whether every disk may lack something that a majority had. Disks that are behind the others
+  // may only have been down, which the operator can know.
+  bool are_from_a_backup() const {
+    return are_behind_this_machine() ||
+           (may_have_lost_a_hosts_writes(remains_) && !options_.none_restored);
   }
 
   // This machine may not have run since a backup. Hosts that have can then tell by that date.
@@ -249,8 +256,10 @@ class Maintenance {
           Setback::kRefused,
           fmt::format("the disks are from a backup, so guests such as {} would be started as they "
                       "were then. Add --forget-lost, and start the guests yourself. If none was "
-                      "restored, let the hosts run first",
-                      in_quotes(**lost)));
+                      "restored, {}",
+                      in_quotes(**lost),
+                      are_behind_this_machine() ? "let the hosts run first"
+                                                : "add --keep-lost and --none-restored"));
     }
     co_return setback(
         Setback::kRefused,
@@ -327,6 +336,8 @@ class Maintenance {
   }
 
   Result<> plan_disks() {
+    result_.disks = bench_.listed();
+    result_.disks_added = bench_.has_new_disks() ? bench_.listed() - bench_.size() : 0;
     if (bench_.has_had_steps()) return {};
     if (Result<> all =
             check_all_listed(options_.newest_seen(bench_.last_cluster()), bench_.listed());
@@ -340,7 +351,6 @@ class Maintenance {
     if (bench_.has_new_disks() && bench_.has_old_format())
       return failure("upgrade the cluster's own disks first, and add others in a second run");
     result_.cluster.disks = bench_.listed();
-    result_.disks_added = bench_.has_new_disks() ? bench_.listed() - bench_.size() : 0;
     return {};
   }
 
@@ -516,7 +526,7 @@ class Maintenance {
     label.cluster.dated = result_.cluster.dated;
     label.guests_as_of = guests_as_of_;
     label.kept_ids = open_ids_;
-    label.step = bench_.step_at(result_.cluster.floor);
+    label.step = bench_.step_for(label, result_.cluster.floor);
     return label;
   }
 
@@ -612,6 +622,11 @@ class Maintenance {
     ExtentBuilder marks(cluster.id, cluster.layout.marks());
     encode_marks(carry_copies(remains_), marks);
     extents.push_back(marks.finish());
+    // A host that has been off since a disk moved still needs them.
+    const Chore<AddressBook> book = co_await bench_.read_addresses();
+    if (!book) co_return tl::unexpected(book.error());
+    if (book->version() > 0 && scheduler_.defends("maintenance-keeps-the-addresses"))
+      extents.push_back(book->encode(cluster.origin));
     for (size_t index = 0; index < bench_.size(); ++index) {
       if (const Result<> erased = co_await bench_.erase_end(index); !erased)
         co_return as(Setback::kUnavailable, erased);
@@ -665,7 +680,7 @@ class Maintenance {
       label = {Label::Kind::kTenure, result_.cluster, label.place, marks.copies[label.place]};
       label.guests_as_of = guests_as_of_;
       label.kept_ids = result_.cluster.layout.open_ids();
-      label.step = bench_.step_at(result_.cluster.floor);
+      label.step = bench_.step_for(label, result_.cluster.floor);
     });
   }
 

@@ -27,11 +27,13 @@ struct MaintenanceOptions {
   bool forget_lost = false;
   // The operator's word that the disks are not all from a backup.
   bool keep_lost = false;
+  // The operator's word that no disk is from a backup, though some are behind the rest.
+  bool none_restored = false;
   // The operator's word that disks from before their repairs are no retired LUNs.
   bool restored = false;
   // The operator's word that this machine's date is right, though the disks are ahead of it.
   bool date_is_right = false;
-  // The operator's word that blank disks at the end of the list are to be added to the cluster.
+  // The operator's word that blank disks in the list's free places are to be added to the cluster.
   bool add_disks = false;
   // Disks to leave out, which must be a minority. They need a repair afterwards.
   DiskSet without;
@@ -50,6 +52,7 @@ struct MaintenanceOptions {
 struct Maintained {
   Cluster cluster;
   bool upgraded = false;  // From an old disk format.
+  size_t disks = 0;
   size_t disks_added = 0;
   HostId ids_given_up = 0;  // Spare ones, for which the disks no longer have room.
   size_t bad_sectors = 0;   // Among the doors and records that it replaced.

@@ -47,6 +47,7 @@ Remains decode_remains(const Label& label, const Bytes& front) {
       host.highest = std::max({host.highest, pulse.clock, pulse.saved});
       remains.marks.setting = std::max(remains.marks.setting, pulse.setting);
       remains.marks.limit = remains.marks.limit.with(pulse.limit);
+      if (pulse.step.follows(remains.marks.step)) remains.marks.step = pulse.step;
       remains.depth =
           std::max<size_t>(remains.depth, std::min(pulse.deepest_queue, kMostQueueBound));
     }
@@ -195,10 +196,16 @@ bool may_have_lost_a_hosts_writes(std::span<const Remains> disks) {
   const Cluster& cluster = furthest.label.cluster;
   const Generation lately = furthest.highest() - 2 * cluster.timers.slow_renew().count();
   std::vector<const Remains*> current;
+  // No host has counted on a disk since it went out, and the rest were given what the dead left.
+  const DiskSet out = newest_marks(disks).step.out;
+  const size_t voters = cluster.disks - out.count();
+  size_t behind = voters;
   for (const Remains& disk : disks) {
-    if (progress(disk) >= lately) current.push_back(&disk);
+    if (progress(disk) < lately) continue;
+    current.push_back(&disk);
+    if (!out[disk.label.place]) --behind;
   }
-  if (furthest.sealed() || current.size() >= majority_of(cluster.disks)) return false;
+  if (furthest.sealed() || behind < majority_of(voters)) return false;
   for (const Remains& any : disks) {
     for (size_t index = 0; any.label.cluster.id == cluster.id && index < any.hosts.size();
          ++index) {

@@ -79,7 +79,8 @@ Result<> check_enough(std::span<const Remains> disks, bool restored = false);
 // An ID whose host could have renewed on a majority, between the two readings, with neither
 // showing it.
 std::optional<HostId> unheard_id(std::span<const Remains> before, std::span<const Remains> after);
-// Whether most disks are behind, as after a restore, and some host fell silent on the rest.
+// Whether a majority of the disks that vote is behind or left out, as after a restore, and some
+// host fell silent on the rest.
 bool may_have_lost_a_hosts_writes(std::span<const Remains> disks);
 // Whether some ID's last record may be one that these disks do not show.
 bool may_hide_a_record(std::span<const Remains> disks);

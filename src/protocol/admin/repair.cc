@@ -114,9 +114,9 @@ Label next_label(const Disks& disks, const Roster& roster, size_t place) {
           roster.board().marks().next_copy(place)};
 }
 
-Task<Chore<>> check_fresh(Disks& disks, Roster& roster, size_t place, RawDisk& disk) {
+Task<Chore<>> check_fresh(Disks& disks, Roster& roster, size_t place, RawDisk& disk,
+                          uint32_t newest) {
   const Label label = next_label(disks, roster, place);
-  const uint32_t newest = roster.board().marks().copies[place];
   Chore<> fit = as(Setback::kRefused, co_await disk.connect());
   if (fit) fit = co_await examine(disk, label, newest);
   if (fit && disk.wwid().empty() && disks[0].demands_identity() && !label.cluster.allows_no_wwid)
@@ -126,9 +126,14 @@ Task<Chore<>> check_fresh(Disks& disks, Roster& roster, size_t place, RawDisk& d
 
 }  // namespace
 
-Task<Chore<>> check_fresh(Disks& disks, Roster& roster, size_t place, Disk& fresh) {
+Task<Chore<>> check_fresh(Disks& disks, Roster& roster, size_t place, Disk& fresh, bool is_free) {
   RawDisk disk(disks.scheduler(), fresh, place);
-  co_return co_await check_fresh(disks, roster, place, disk);
+  const uint32_t newest = roster.board().marks().copies[place] + (is_free ? 1 : 0);
+  co_return co_await check_fresh(disks, roster, place, disk, newest);
+}
+
+bool is_same_lun(const Disk& one, const Disk& other) {
+  return one.address() == other.address() || (!one.wwid().empty() && one.wwid() == other.wwid());
 }
 
 Task<Chore<>> adopt_disk(Disks& disks, Roster& roster, Areas& areas, size_t place, Disk& fresh,
@@ -137,9 +142,14 @@ Task<Chore<>> adopt_disk(Disks& disks, Roster& roster, Areas& areas, size_t plac
   const uint32_t newest = roster.board().marks().copies[place];
   const bool moves = &fresh != &disks[place].disk();
   RawDisk disk(disks.scheduler(), fresh, place);
+  const auto look_for_images = [&]() -> Task<Chore<>> {
+    if (vacated) co_return {};
+    const Chore<Vacancy> found = co_await check_vacated(disks, roster, areas, place, moves);
+    co_return found.map([&](Vacancy why) { vacated = why == Vacancy::kSameArray; });
+  };
   const auto prepare = [&]() -> Task<Chore<>> {
-    Chore<> done = co_await check_fresh(disks, roster, place, disk);
-    if (done && !vacated) done = co_await check_vacated(disks, roster, areas, place, moves);
+    Chore<> done = co_await check_fresh(disks, roster, place, disk, newest);
+    if (done) done = co_await look_for_images();
     Dependants dependants(disks, roster, place);
     if (done && !disks[place].is_where_it_was() &&
         disks.scheduler().defends("repair-spares-dependants"))
@@ -161,6 +171,9 @@ Task<Chore<>> adopt_disk(Disks& disks, Roster& roster, Areas& areas, size_t plac
   if (done) done = as(Setback::kUnavailable, co_await disk.erase_end());
   // This takes longest, and fails on a full pool, so the old disk is dropped only afterwards.
   if (done) done = co_await fill(disks.scheduler(), disk, disks.cluster(), wanted);
+  // A guest may have started on the old array meanwhile.
+  if (done && disks.scheduler().defends("images-are-looked-for-again"))
+    done = co_await while_wanted(disks.scheduler(), wanted, look_for_images());
   label.wwid = disk.wwid();
   if (done && moves && !co_await publish_address(disks, roster, disk, place))
     done = setback(Setback::kUnavailable, "the disks did not take the new address");

@@ -14,7 +14,11 @@ namespace tenure {
 // If `fresh` is not the disk that this host has in that place, every host is told its address.
 Task<Chore<>> adopt_disk(Disks& disks, Roster& roster, Areas& areas, size_t place, Disk& fresh,
                          bool vacated, Wanted wanted);
-// Whether that would take the disk. It writes nothing.
-Task<Chore<>> check_fresh(Disks& disks, Roster& roster, size_t place, Disk& fresh);
+// Whether that would take the disk. It writes nothing. If the place `is_free`, any disk that has
+// had it counts as replaced.
+Task<Chore<>> check_fresh(Disks& disks, Roster& roster, size_t place, Disk& fresh,
+                          bool is_free = false);
+// As far as can be told without a write.
+bool is_same_lun(const Disk& one, const Disk& other);
 
 }  // namespace tenure

@@ -16,9 +16,19 @@ constexpr std::string_view kLease = "tenure: disk replacement";
 constexpr Duration kLookEvery = 3s;
 constexpr Duration kWaitForAnother = 2s;
 constexpr Duration kPatience = 15s;
+constexpr Duration kLookAtThePlanEvery = 1s;
+// After that, guests may have come to the old array since the operator called it vacated.
+constexpr Duration kLifeOfAWord = 1h;
 constexpr size_t kNamedInProgress = 3;
 
 bool always() { return true; }
+
+tl::unexpected<Setback> after_the_retirement(const Setback& why) {
+  return setback(Setback::kUnavailable,
+                 why.reason +
+                     ". The old disk is retired, and its place has no vote. The hosts will try "
+                     "again, or run this with another disk");
+}
 
 }  // namespace
 
@@ -28,6 +38,61 @@ Task<Chore<>> Replacer::replace(size_t place, std::string address, bool vacated,
   Plan plan{{0, std::move(address)}, static_cast<uint8_t>(place)};
   plan.vacated = vacated;
   return alone(kWaitForAnother, begin(std::move(plan), std::move(wanted)));
+}
+
+// The plan is struck out before this waits for its lease, which tells the holder of that to stop.
+Task<Chore<>> Replacer::vote_back_in(size_t place, Wanted wanted) {
+  const auto look = [&]() -> Task<std::optional<Plan>> {
+    co_await roster_.read({disks_.layout().marks()}, From::kMajority);
+    co_return co_await read_plan();
+  };
+  const auto found = co_await with_deadline(scheduler_, scheduler_.now() + kPatience, look());
+  if (!found) co_return setback(Setback::kUnavailable, "no majority of the disks answers");
+  const std::optional<Plan>& plan = *found;
+  if (!plan || plan->place != place || has_retired(*plan) ||
+      !scheduler_.defends("an-operator-ends-a-plan"))
+    co_return co_await parts_.votes.add(place, std::move(wanted));
+  scheduler_.reached("replace: an operator ended the plan");
+  co_await post({});
+  co_return co_await alone(2 * (disks_.time_to_settle() + kPatience), call_off(*plan, wanted));
+}
+
+Task<Chore<>> Replacer::call_off(Plan plan, Wanted wanted) {
+  const size_t place = plan.place;
+  co_await roster_.read({disks_.layout().marks()}, From::kMajority);
+  if (has_retired(plan)) {
+    co_return setback(Setback::kUnavailable,
+                      fmt::format("it is too late: the old disk is retired, and disk {} is now {}",
+                                  place, plan.address));
+  }
+  // A host that was going on with it may have posted it again.
+  if (const auto again = co_await read_plan(); again && again->place == place && !co_await post({}))
+    co_return setback(Setback::kUnavailable, "the disks did not take the news of it");
+  const Chore<> voted = co_await parts_.votes.add(place, std::move(wanted));
+  if (voted) co_return {};
+  co_await reopen(place);
+  co_return setback(
+      Setback::kUnavailable,
+      "the replacement has ended, but the old disk has no vote: " + voted.error().reason);
+}
+
+// For a disk that stays out, though it is not to be replaced after all.
+Task<> Replacer::reopen(size_t place) {
+  if (marks().step.closed_to_images()[place])
+    std::ignore = co_await parts_.votes.remove_for_good(place, /*closes=*/false, always);
+}
+
+Task<std::optional<AddressBook::Plan>> Replacer::read_plan() {
+  if (marks().step.kept_out.none() && marks().step.count != 1) co_return std::nullopt;
+  const Plan plan = (co_await read_addresses(disks_)).plan;
+  co_return is_under_way(plan) ? std::optional(plan) : std::nullopt;
+}
+
+std::string Replacer::describe(const Plan& plan) const {
+  if (has_retired(plan))
+    return fmt::format("replaced with {}, which has yet to vote", plan.address);
+  return fmt::format("to be replaced with {}. To end that, run: tenure disk add {}", plan.address,
+                     plan.place);
 }
 
 void Replacer::stop() {
@@ -42,6 +107,11 @@ bool Replacer::is_under_way(const Plan& plan) const {
   const Step step = marks().step;
   return !plan.address.empty() &&
          (step.kept_out[plan.place] || (step.term == plan.term && step.count == 1));
+}
+
+// A disk that was declared gone has the next number.
+bool Replacer::has_retired(const Plan& plan) const {
+  return marks().copies[plan.place] > (plan.old_copy | 1);
 }
 
 Task<> Replacer::keep_watch() {
@@ -117,18 +187,32 @@ Task<Chore<>> Replacer::begin(Plan plan, Wanted wanted) {
   const auto check = [&]() -> Task<Chore<>> {
     if (co_await has_the_place(**fresh, plan.place, book)) co_return {};
     Chore<> fit = co_await check_fresh(disks_, roster_, plan.place, **fresh);
-    if (fit && !plan.vacated)
-      fit = co_await check_vacated(disks_, roster_, parts_.areas, plan.place, /*moves=*/true);
-    co_return fit;
+    if (fit) fit = check_unlisted(**fresh, plan.place);
+    if (!fit || plan.vacated) co_return fit;
+    co_return (co_await check_vacated(disks_, roster_, parts_.areas, plan.place, /*moves=*/true))
+        .map([](Vacancy) {});
   };
   if (Chore<> fit = co_await while_wanted(scheduler_, wanted, check()); !fit) co_return fit;
   co_return co_await carry_out(plan, **fresh, book, wanted);
 }
 
+// Another place's disk may have come back blank.
+Chore<> Replacer::check_unlisted(const Disk& fresh, size_t place) const {
+  for (const size_t other : places_in(disks_.all().reset(place))) {
+    if (!parts_.places.is_at(other, fresh.address()) && !is_same_lun(fresh, disks_[other].disk()))
+      continue;
+    return setback(Setback::kRefused,
+                   fmt::format("{0} is where disk {1} is. To use it again, run `tenure disk repair "
+                               "{1}`",
+                               fresh.address(), other));
+  }
+  return {};
+}
+
 Task<Chore<>> Replacer::finish(Disk& fresh, std::string address) {
   co_await roster_.read({disks_.layout().marks()}, From::kMajority);
   const AddressBook book = co_await read_addresses(disks_);
-  const Plan& plan = book.plan;
+  Plan plan = book.plan;
   if (plan.address != address) co_return {};
   if (!is_under_way(plan) && scheduler_.defends("a-plan-ends-with-its-vote")) {
     co_await post({});
@@ -136,17 +220,36 @@ Task<Chore<>> Replacer::finish(Disk& fresh, std::string address) {
   }
   scheduler_.reached("replace: went on with another host's plan");
   place_ = plan.place;
+  if (roster_.clock().at(scheduler_.now()) > plan.version + kLifeOfAWord.count() &&
+      scheduler_.defends("vacated-is-not-for-ever"))
+    plan.vacated = false;
   co_return co_await carry_out(plan, fresh, book, always);
 }
 
 Task<Chore<>> Replacer::carry_out(Plan plan, Disk& fresh, const AddressBook& book, Wanted wanted) {
   if (!co_await has_the_place(fresh, plan.place, book)) {
     Chore<> done = co_await vote_out(plan, std::move(wanted));
-    progress_ = "formatting " + plan.address;
-    if (done) done = co_await parts_.adopt(plan.place, fresh, plan.vacated);
+    if (done) done = co_await format(plan, fresh);
     if (!done) co_return co_await give_up(plan, done.error());
   }
   co_return co_await vote_in(plan);
+}
+
+// This takes longest, so an operator can end it: see vote_back_in.
+Task<Chore<>> Replacer::format(Plan plan, Disk& fresh) {
+  progress_ = "formatting " + plan.address;
+  bool is_planned = true;
+  const auto watch = [&]() -> Task<> {
+    while ((co_await read_addresses(disks_)).plan.address == plan.address)
+      co_await scheduler_.sleep(kLookAtThePlanEvery);
+    is_planned = false;
+  };
+  Tasks watching;
+  watching.spawn(watch());
+  const Chore<> done =
+      co_await parts_.adopt(plan.place, fresh, plan.vacated, [&] { return is_planned; });
+  if (done || is_planned) co_return done;
+  co_return setback(Setback::kUnavailable, "`tenure disk add` has ended the replacement");
 }
 
 // Whether an earlier try has formatted the new disk. A clone of the old one has the same header,
@@ -168,11 +271,12 @@ Task<Chore<>> Replacer::vote_out(Plan plan, Wanted wanted) {
   bool posted = false;
   std::optional<Chore<>> voted;
   const auto vote = [&]() -> Task<> {
-    const bool is_out = before.out[plan.place] && before.kept_out[plan.place];
+    const bool is_out =
+        before.out[plan.place] && before.kept_out[plan.place] && before.leaving == !plan.vacated;
     voted = Chore<>();
     if (!is_out && scheduler_.defends("the-old-disk-is-voted-out-first")) {
       voted.reset();
-      voted = co_await parts_.votes.remove(plan.place, /*keep_out=*/true, wanted);
+      voted = co_await parts_.votes.remove_for_good(plan.place, /*closes=*/!plan.vacated, wanted);
     }
     disks_.changed().notify();
   };
@@ -191,26 +295,23 @@ Task<Chore<>> Replacer::vote_out(Plan plan, Wanted wanted) {
   co_return *voted;
 }
 
+// It says "refused" only if the disks are as they were.
 Task<Chore<>> Replacer::give_up(Plan plan, Setback why) {
   const size_t place = plan.place;
-  // A disk that was declared gone has the next number.
-  if (marks().copies[place] > (plan.old_copy | 1)) {
-    co_return setback(why.kind, why.reason +
-                                    ". The old disk is retired. The hosts will try again, or run "
-                                    "this with another disk");
-  }
-  const bool is_planned = is_under_way((co_await read_addresses(disks_)).plan);
+  if (has_retired(plan)) co_return after_the_retirement(why);
+  const bool is_planned = (co_await read_plan()).has_value();
   if (is_planned && why.kind == Setback::kBusy)
     co_return setback(why.kind, why.reason + ". The hosts will try again");
   if (is_planned) co_await post({});
-  if (!marks().step.kept_out[place] || !plan.old_voted) co_return tl::unexpected(why);
-  scheduler_.reached("replace: went back to the old disk");
-  const bool votes = (co_await parts_.votes.add(place, always)).has_value();
-  co_return setback(
-      why.kind,
-      why.reason + (votes
-                        ? ". The old disk votes again"
-                        : fmt::format(". The old disk is out until `tenure disk add {}`", place)));
+  if (marks().step.kept_out[place] && plan.old_voted) {
+    scheduler_.reached("replace: went back to the old disk");
+    if (co_await parts_.votes.add(place, always))
+      co_return setback(why.kind, why.reason + ". The old disk votes again");
+    why = {Setback::kUnavailable,
+           fmt::format("{}. The old disk is out until `tenure disk add {}`", why.reason, place)};
+  }
+  co_await reopen(place);
+  co_return tl::unexpected(why);
 }
 
 // A host that lacks the new disk had a majority without the old one, and has it still. So the vote
@@ -232,7 +333,8 @@ Task<Chore<>> Replacer::vote_in(Plan plan) {
                                   names_of(roster_, lacking, kNamedInProgress));
   } while (!co_await disks_.changed().until(has_caught_up, scheduler_.now() + kLookEvery));
   progress_ = "voting it in";
-  if (Chore<> voted = co_await parts_.votes.add(place, always); !voted) co_return voted;
+  if (Chore<> voted = co_await parts_.votes.add(place, always); !voted)
+    co_return after_the_retirement(voted.error());
   co_await post({});
   co_await hear_every_host(disks_, roster_, Lane::kHint);
   const std::vector<HostId> lacking = hosts_that_lack(disks_, roster_, place);
@@ -247,7 +349,7 @@ Task<bool> Replacer::post(Plan plan) {
   AddressBook book = co_await read_addresses(disks_);
   plan.version = next_version(roster_, book);
   book.plan = std::move(plan);
-  co_return co_await write_addresses(disks_, std::move(book));
+  co_return co_await write_addresses(disks_, std::move(book), AddressBook::kPlan);
 }
 
 }  // namespace tenure

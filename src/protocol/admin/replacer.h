@@ -23,14 +23,19 @@ class Replacer {
     DiskPlaces& places;
     HostId own_id;
     // Runs adopt_disk under the lease on the disks, if the place is out.
-    std::function<Task<Chore<>>(size_t place, Disk& fresh, bool vacated)> adopt;
+    std::function<Task<Chore<>>(size_t place, Disk& fresh, bool vacated, Wanted)> adopt;
   };
 
   explicit Replacer(Parts parts);
 
   // It goes on even if it is no longer wanted, once a step is posted.
   Task<Chore<>> replace(size_t place, std::string address, bool vacated, Wanted wanted);
+  // StepLeader::add, which first ends any replacement that has yet to retire the disk.
+  Task<Chore<>> vote_back_in(size_t place, Wanted wanted);
 
+  // For status: the plan that is under way, if any. It reads nothing unless there may be one.
+  Task<std::optional<AddressBook::Plan>> read_plan();
+  std::string describe(const AddressBook::Plan& plan) const;
   std::string progress(size_t place) const { return place == place_ ? progress_ : ""; }
   bool leads() const { return leads_; }
   // For a host that leaves or has expired.
@@ -41,14 +46,19 @@ class Replacer {
 
   const Marks& marks() const { return roster_.board().marks(); }
   bool is_under_way(const Plan& plan) const;
+  bool has_retired(const Plan& plan) const;
   Task<> keep_watch();
   Task<Chore<>> alone(Duration wait, Task<Chore<>> work);
   void let_go();
   Task<Chore<>> begin(Plan plan, Wanted wanted);
+  Chore<> check_unlisted(const Disk& fresh, size_t place) const;
   Task<Chore<>> finish(Disk& fresh, std::string address);
   Task<Chore<>> carry_out(Plan plan, Disk& fresh, const AddressBook& book, Wanted wanted);
   Task<bool> has_the_place(Disk& fresh, size_t place, const AddressBook& book);
   Task<Chore<>> vote_out(Plan plan, Wanted wanted);
+  Task<Chore<>> format(Plan plan, Disk& fresh);
+  Task<Chore<>> call_off(Plan plan, Wanted wanted);
+  Task<> reopen(size_t place);
   Task<Chore<>> give_up(Plan plan, Setback why);
   Task<Chore<>> vote_in(Plan plan);
   Task<bool> post(Plan plan);

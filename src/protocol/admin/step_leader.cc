@@ -34,6 +34,11 @@ Task<Chore<>> StepLeader::remove(size_t place, bool keep_out, Wanted wanted) {
   return run({place, keep_out ? Wish::kKeptOut : Wish::kOut, std::move(wanted)});
 }
 
+Task<Chore<>> StepLeader::remove_for_good(size_t place, bool closes, Wanted wanted) {
+  return run(
+      {.place = place, .wish = Wish::kKeptOut, .wanted = std::move(wanted), .closes = closes});
+}
+
 Task<Chore<>> StepLeader::add(size_t place, Wanted wanted) {
   return run({place, Wish::kIn, std::move(wanted)});
 }
@@ -113,6 +118,7 @@ Task<> StepLeader::keep_timing_absences() {
 // Whether a term with no operator would change anything.
 bool StepLeader::is_called_for(size_t place) const {
   const Step step = newest();
+  if (step.is_joint() && !is_forked()) return can_end(step);
   if (step.standby[place] || step.moving.any() || is_forked()) return true;
   return step.out[place] ? may_return(place) : is_missed_by_all(place);
 }
@@ -146,7 +152,8 @@ Task<Chore<>> StepLeader::run(Job job) {
 }
 
 Task<Chore<>> StepLeader::win_a_term(Job job) {
-  const Duration wait = job.wish == Wish::kNone ? 0s : disks_.time_to_settle() + kPatience;
+  const Duration wait =
+      job.wish == Wish::kNone ? 0s : disks_.time_to_settle() + kPatience + time_for_a_takeover();
   const AcquireRequest request{.lease = std::string(kDiskLease),
                                .wait = wait,
                                .image_disks = DiskSet(),
@@ -187,11 +194,21 @@ Task<Chore<>> StepLeader::lead(Job job) {
     co_return heard;
   if (job.wish == Wish::kNone && (disk_to_look_at() != place || !is_called_for(place)))
     co_return {};
-  if (newest().moving.any() || job.wish >= Wish::kMore) co_return co_await change_places(job);
+  if (newest().moving.any()) {
+    if (std::optional<Chore<>> answer = co_await take_over_a_change(job)) co_return *answer;
+    about_ = DiskSet().set(place);
+    if (Chore<> heard = co_await in_time(hear()); !heard) co_return heard;
+  }
+  if (job.wish >= Wish::kMore) co_return co_await change_places(job);
   if (!disks_.all()[place] && job.wish != Wish::kNone)
     co_return setback(Setback::kRefused, fmt::format("there is no disk {} any more", place));
   Step step = first_step();
-  if (job.wish == Wish::kIn && !step.standby[place]) co_return {};
+  if (job.wish == Wish::kIn && !step.standby[place]) {
+    // A replacement is under way from the first step of its term, until there is another.
+    const bool may_be_planned = step.standby.none() && newest().count == 1 &&
+                                scheduler_.defends("a-vote-in-ends-a-first-round");
+    co_return may_be_planned ? co_await take_step(step) : Chore<>();
+  }
   if (Chore<> harmless = check(job); !harmless) co_return harmless;
 
   // A daemon's first pulse names no disks.
@@ -234,7 +251,7 @@ Step StepLeader::first_step() const {
   for (const HostId id : roster_.live_ids()) {
     if (const DiskSet out = roster_.pulse(id).step.out; out.any()) off = out;
   }
-  return {.standby = off, .kept_out = newest().kept_out & off};
+  return {.standby = off, .kept_out = newest().kept_out & off, .leaving = newest().leaving};
 }
 
 // An operator who removes a disk that works does not want it straight back.
@@ -242,6 +259,7 @@ Step StepLeader::with_goal(Step step, const Job& job) const {
   if (job.wish == Wish::kKeptOut ||
       (job.was_in_use && !hosts_that_use(disks_, roster_, job.place).empty()))
     step.kept_out.set(job.place);
+  step.leaving = job.closes.value_or(step.leaving);
   return step;
 }
 
@@ -268,6 +286,7 @@ Task<Chore<>> StepLeader::take_step(Step step) {
   step.term = term_;
   step.count = ++posts_;
   if (step.places.none()) step.places = newest().places;
+  step.leaving = step.closed_to_images().any();
   met_a_dependant_ = false;
   side_of_a_holdout_.reset();
   if (!leads() || !parts_.member.live() || newest().follows(step))
@@ -366,8 +385,15 @@ Task<DiskSet> StepLeader::read_disks_with_the_board(Step step) {
 }
 
 // A stale disk heals after a fence time, and a second host may fall silent as the first is judged.
+Duration StepLeader::longest_wait() const { return 2 * disks_.time_to_settle() + kPatience; }
+
+// A host that takes over a joint step may fail on its way to each side.
+Duration StepLeader::time_for_a_takeover() const {
+  return newest().is_joint() ? 2 * longest_wait() : 0s;
+}
+
 Task<Chore<>> StepLeader::in_time(Task<Chore<>> task) {
-  const Time deadline = scheduler_.now() + 2 * disks_.time_to_settle() + kPatience;
+  const Time deadline = scheduler_.now() + longest_wait();
   const std::optional<Chore<>> done = co_await with_deadline(scheduler_, deadline, std::move(task));
   if (done) co_return *done;
   co_return setback(Setback::kUnavailable, "it gave up " + progress_);

@@ -43,6 +43,8 @@ class StepLeader {
   // These return once every host has the outcome. They go on even if they are no longer wanted,
   // once a step is posted. A disk that some host still uses is kept out even without `keep_out`.
   Task<Chore<>> remove(size_t place, bool keep_out, Wanted wanted);
+  // Keeps it out, to be replaced. If it `closes`, no new lease may name it from then on.
+  Task<Chore<>> remove_for_good(size_t place, bool closes, Wanted wanted);
   Task<Chore<>> add(size_t place, Wanted wanted);
   // These need two disks, and take the change back if it cannot be finished. `vacated` is the
   // operator's word that no image is left on those arrays.
@@ -51,6 +53,8 @@ class StepLeader {
 
   // What this host's term is waiting for, if it is about that disk.
   std::string progress(size_t place) const { return about_[place] ? progress_ : ""; }
+  // How much longer than usual an operator's command should wait for kDiskLease.
+  Duration time_for_a_takeover() const;
   bool leads() const { return term_ != 0; }
   // Whether another host can take its work over. Nothing can take back a write to a new disk.
   bool can_hand_over() const { return leads() && !is_formatting_; }
@@ -67,6 +71,7 @@ class StepLeader {
     std::vector<Disk*> fresh;
     DiskSet leaving;
     bool vacated = false;
+    std::optional<bool> closes;  // Unless it is set, Step::closed_to_images stays as it is.
   };
 
   Step newest() const { return roster_.board().marks().step; }
@@ -95,13 +100,20 @@ class StepLeader {
   Task<DiskSet> read_disks_with_the_board(Step step);
   Task<Chore<>> in_time(Task<Chore<>> task);
 
+  Duration longest_wait() const;
+
+  Task<std::optional<Chore<>>> take_over_a_change(const Job& job);
   Task<Chore<>> change_places(Job job);
+  Task<Chore<>> check_new_disks(const Job& job);
   Task<Chore<>> format_new_disks(const Job& job);
   Task<Chore<>> see_through(Step step, bool is_at_origin);
   Task<Chore<>> settle_on(DiskSet places);
   Task<Chore<>> await_new_disks(Step step);
-  Task<Chore<>> make_ready_for(DiskSet side, Step joint);
-  Task<Chore<>> tell_disks(Step joint);
+  bool can_end(const Step& joint) const;
+  Chore<> check_way_to(DiskSet side, const Step& joint, DiskSet told) const;
+  enum class Told : uint8_t { kEveryDisk, kEnough };
+  Task<Chore<>> make_ready_for(DiskSet side, Step joint, Told need);
+  Task<Chore<>> tell_disks(DiskSet side, Step joint, Told need);
   Task<Chore<>> drain(DiskSet disks);
   Task<Chore<>> check_no_images(Step step);
 

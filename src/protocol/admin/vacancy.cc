@@ -94,12 +94,12 @@ Task<std::optional<std::string>> find_user(Disks& disks, Roster& roster, size_t 
 }
 
 // The hosts are waited for only if there is an image to lose.
-Task<Chore<>> look_for_images(Disks& disks, Roster& roster, Areas& areas, size_t place,
-                              bool moves) {
+Task<Chore<Vacancy>> look_for_images(Disks& disks, Roster& roster, Areas& areas, size_t place,
+                                     bool moves) {
   co_await prove_records(disks, roster, disks.layout().table());
   std::optional<std::string> doubt = find_doubt(disks, roster, place, std::nullopt);
   const auto image = co_await find_image(disks, roster, areas, place);
-  if (image && !*image) co_return {};
+  if (image && !*image) co_return Vacancy::kNoImageYet;
   if (moves && disks.scheduler().defends("a-new-address-may-be-another-array")) {
     doubt = "the new disk is at another address";
   } else if (doubt) {
@@ -116,7 +116,7 @@ Task<Chore<>> look_for_images(Disks& disks, Roster& roster, Areas& areas, size_t
     co_await prove_records(disks, roster, disks.layout().table());
     doubt = find_doubt(disks, roster, place, heard.value_or(canvass.awaited()));
   }
-  if (!doubt) co_return {};
+  if (!doubt) co_return Vacancy::kSameArray;
   if (!image) co_return tl::unexpected(image.error());
   co_return setback(
       Setback::kRefused,
@@ -139,7 +139,8 @@ Task<Chore<>> check_no_image(Disks& disks, Roster& roster, Areas& areas, size_t 
                                 **image, place));
 }
 
-Task<Chore<>> check_vacated(Disks& disks, Roster& roster, Areas& areas, size_t place, bool moves) {
+Task<Chore<Vacancy>> check_vacated(Disks& disks, Roster& roster, Areas& areas, size_t place,
+                                   bool moves) {
   // A fence time for the reads, and as long again for the hosts' word.
   const Time deadline = disks.scheduler().now() + 2 * disks.timers().fence;
   const auto found = co_await with_deadline(disks.scheduler(), deadline,

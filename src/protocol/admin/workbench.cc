@@ -78,15 +78,21 @@ Task<Result<Label>> Workbench::read_label(size_t index) {
   co_return label->kind == Label::Kind::kVersion1 ? Label{Label::Kind::kOtherData} : label;
 }
 
-Task<Chore<>> Workbench::read_labels() {
+Task<Chore<>> Workbench::read_labels(bool adds_disks) {
   keepers_.clear();
   for (size_t index = 0; index < disks_.size(); ++index) {
     const Result<Label> label = co_await read_label(index);
     if (!label) co_return setback(Setback::kUnavailable, label.error());
     labels_[index] = *label;
   }
-  if (Result<> followed = follow_steps(); !followed) co_return as(Setback::kRefused, followed);
-  for (members_ = disks_.size(); !step_.is_taken() && is_new(members_ - 1);) --members_;
+  const auto first = std::ranges::find(labels_, Label::Kind::kTenure, &Label::kind);
+  for (const Label& label : std::ranges::subrange(first, labels_.end())) {
+    if (label.cluster.origin == first->cluster.origin && label.step.follows(step_))
+      step_ = label.step;
+  }
+  const DiskSet added = new_places(adds_disks);
+  if (Result<> followed = follow_steps(added); !followed) co_return as(Setback::kRefused, followed);
+  put_last(added);
   for (size_t index = 0; index < size(); ++index) {
     if (Result<> fits = check_label(index); !fits) co_return as(Setback::kRefused, fits);
     if (Chore<> ours = co_await check_signatures(index); !ours) co_return ours;
@@ -100,26 +106,29 @@ Task<Chore<>> Workbench::read_labels() {
 
 // Hosts may have changed the number of disks. If they stopped in a joint step, any of them may have
 // gone on to either side, so this takes a majority of both, and keeps every disk.
-Result<> Workbench::follow_steps() {
-  for (const Label& label : labels_) {
-    if (label.cluster.origin == labels_.front().cluster.origin && label.step.follows(step_))
-      step_ = label.step;
-  }
+Result<> Workbench::follow_steps(DiskSet added) {
   if (!step_.is_taken() || !scheduler_.defends("maintenance-follows-the-places")) return {};
-  const DiskSet places = step_.is_joint() ? step_.places : step_.places & ~step_.moving;
+  const DiskSet places = step_.seats(0);
   if ((places & ~listed_).any())
     return failure("the cluster now has the disks {}: list each in its place",
                    describe_places(places));
   DiskSet present;
   for (const size_t place : places_) present.set(place);
-  for (const size_t place : places_in(present & ~places))
+  for (const size_t place : places_in(present & ~places & ~added))
     return failure("the cluster has no disk {0} any more: list it as \"-\", or add --without {0}",
                    place);
-  listed_ = places;
+  listed_ = places | added;
   if (step_.is_most(present, places.count())) return {};
   return failure(
       "only a minority of the disks {} can be left out",
       describe_places(is_majority_of(places, present) ? places & ~step_.moving : places));
+}
+
+Step Workbench::step_for(const Label& label, Generation floor) const {
+  if (!step_.is_taken()) return {};
+  if (has_new_disks() && !is_recounted(label))
+    return {.term = floor, .places = labels_.back().seats()};
+  return {.term = floor, .count = 1, .places = listed_};
 }
 
 // An announcement for another revision is a late write.
@@ -167,6 +176,8 @@ Result<> Workbench::check_label(size_t index) const {
                             label.place >= count)) {
     return disk.fault("belongs to a cluster of {} disks, but {} are listed", count, listed());
   }
+  if (label.state == Label::State::kSealed && !label.seats()[label.place])
+    return disk.fault("is being added: list every disk, and leave none out");
   if (label.place != places_[index])
     return disk.fault("was formatted as disk {}: list each disk once, in that order", label.place);
   return label.kind == Label::Kind::kTenure ? disk.check_size(label.cluster.layout) : Result<>();
@@ -223,6 +234,23 @@ Task<Result<std::optional<std::string>>> Workbench::find_lost_guest() {
   }
   if (disks.empty()) co_return std::nullopt;
   co_return co_await wills::find_lost_guest(std::move(disks), last);
+}
+
+Task<Chore<AddressBook>> Workbench::read_addresses() {
+  AddressBook book;
+  for (size_t index = 0; index < size(); ++index) {
+    const Result<Buffer> sectors = co_await disks_[index].read_past_errors(Layout::kAddresses);
+    if (!sectors) co_return setback(Setback::kUnavailable, sectors.error());
+    book.absorb(**sectors, labels_[index].cluster.origin);
+  }
+  if (book.version() == 0) co_return book;
+  const Generation version = book.version() + 1;
+  book.plan = {{version}};
+  for (AddressBook::Entry& entry : book.disks) entry = {version, entry.address};
+  for (size_t index = 0; index < size(); ++index) {
+    if (labels_[index].was_copied_to(disks_[index].wwid())) book.disks[places_[index]] = {version};
+  }
+  co_return book;
 }
 
 Task<Chore<>> Workbench::check_labels_unchanged() {
@@ -297,7 +325,7 @@ Task<Chore<std::vector<Remains>>> Workbench::read() {
         own.revision > last.revision ||
         (own.revision == last.revision && own.id != last.id && !remains->sealed());
     remains->predates_added_disks =
-        own.revision < last.revision && labels_[index].cluster.disks < last.disks;
+        own.revision < last.revision && (newest().seats() & ~labels_[index].seats()).any();
     own.revision = std::min(own.revision, last.revision);
     remains->lun = disks_[index].wwid();
     found.push_back(std::move(*remains));

@@ -6,6 +6,7 @@
 #include "protocol/admin/remains.h"
 #include "protocol/chore.h"
 #include "protocol/io/raw_disk.h"
+#include "protocol/layout/address_book.h"
 
 namespace tenure {
 
@@ -25,15 +26,15 @@ class Workbench {
             std::function<void(Duration)> kill_after);
 
   Task<Chore<>> connect();
-  // Fails unless they are one cluster's disks, in order, and hold nobody else's data.
-  Task<Chore<>> read_labels();
+  // Fails unless they are one cluster's disks, in order, and hold nobody else's data. `adds_disks`
+  // is the operator's word that those which the cluster lacks are to be added.
+  Task<Chore<>> read_labels(bool adds_disks);
 
   // With those that are left out or to be added.
   size_t listed() const { return listed_.count(); }
-  // For the next revision's labels, whose floor is that. It has the places, if hosts changed them.
-  Step step_at(Generation floor) const {
-    return step_.is_taken() ? Step{.term = floor, .places = listed_} : Step();
-  }
+  // For that disk's label in the next revision, whose floor is that. It has the places, if hosts
+  // have ever changed them.
+  Step step_for(const Label& label, Generation floor) const;
   bool has_had_steps() const { return step_.is_taken(); }
   // These count only the disks that are neither left out nor yet to be added.
   size_t size() const { return members_; }
@@ -51,6 +52,9 @@ class Workbench {
 
   Task<Chore<std::vector<Remains>>> read();
   Task<Result<Buffer>> read(size_t index, Ranges ranges);
+  // From all the disks. It lacks what a new revision ends: the plan, the retired disks, and the
+  // address of a LUN for which this run has a copy.
+  Task<Chore<AddressBook>> read_addresses();
   // The name of a lost lease that has a definition, if there is any.
   Task<Result<std::optional<std::string>>> find_lost_guest();
   Task<Chore<>> write(size_t index, Extent extent);
@@ -68,7 +72,7 @@ class Workbench {
   enum class Gates { kLeftOpen, kMayBeOpen };
   Task<Result<>> read_gates(size_t index, Layout& layout, Gates which);
 
-  // The list may go on with disks that are to be added: see new_disks.cc.
+  // The list may have disks that are to be added. They get the last indexes: see new_disks.cc.
   bool has_new_disks() const { return size() < disks_.size(); }
   bool has_blank_disks() const { return labels_.back().kind == Label::Kind::kBlank; }
   Task<Chore<>> label_newcomers(uint64_t keeper);
@@ -76,13 +80,17 @@ class Workbench {
   Task<Chore<>> take_in_newcomers();
 
  private:
-  bool is_new(size_t index) const;
+  DiskSet new_places(bool adds_disks) const;
+  void put_last(DiskSet places);
+  bool is_recounted(const Label& old) const;
   bool has_begun_to_recount() const;
+  size_t model_of(size_t index) const;
+  Task<Chore<>> publish_newcomers();
   Task<Chore<>> check_new_disk(size_t index);
   Task<Chore<>> copy(Range range, size_t from, size_t to);
 
   Task<Result<Label>> read_label(size_t index);
-  Result<> follow_steps();
+  Result<> follow_steps(DiskSet added);
   Task<Chore<>> read_keepers(size_t index);
   Extent headers_for(size_t index, const Label& label) const;
   Task<Result<Remains>> read_remains(size_t index);

@@ -8,11 +8,11 @@
 namespace tenure {
 namespace {
 
-constexpr int kLooksPerRenewal = 4;
 constexpr Duration kSpreadPerId = 2ms;
 constexpr Duration kLongestRest = 1min;
 
-bool may_adopt(const Disks& disks, const Membership& member, const Step& next) {
+// `renewed_on` are the disks that have just taken a pulse of this host's.
+bool may_adopt(const Disks& disks, DiskSet renewed_on, const Step& next) {
   Scheduler& scheduler = disks.scheduler();
   const Step& own = disks.step();
   const size_t formatted = disks.cluster().disks;
@@ -29,7 +29,7 @@ bool may_adopt(const Disks& disks, const Membership& member, const Step& next) {
     return false;
   // A host that would be left with no majority must not adopt the step, or it would be reset. It
   // carries on as it was, so the round never ends, and the leader takes the step back.
-  DiskSet reached = member.pulses().holders() & disks.taking_writes() & ~disks.disowned();
+  DiskSet reached = renewed_on & disks.taking_writes() & ~disks.disowned();
   const bool gains_a_voter = next.is_joint() && !own.is_joint() && !next.leaving;
   // Its ballots would wait for a new disk that it does not trust yet.
   if (gains_a_voter) reached &= disks.trusted() | ~next.moving;
@@ -38,12 +38,25 @@ bool may_adopt(const Disks& disks, const Membership& member, const Step& next) {
          !scheduler.defends("a-step-needs-a-majority");
 }
 
+// On slow disks a pulse is the newest only until it is answered, and the slowest disk may never
+// have the newest. So any pulse counts that a disk takes from now on.
 Task<Step> await_next_step(Disks& disks, Board& board, const Membership& member) {
+  Scheduler& scheduler = disks.scheduler();
   const Step& heard = board.marks().step;
   co_await board.heard_a_step().until([&] { return heard.follows(disks.step()); });
-  while (!may_adopt(disks, member, heard))
-    co_await disks.scheduler().sleep(disks.timers().renew / kLooksPerRenewal);
-  co_return heard;
+  const Pulses& pulses = member.pulses();
+  for (;;) {
+    uint64_t last = 0;
+    for (const auto& disk : pulses.progress().disks) last = std::max(last, disk.acknowledged());
+    const auto may = [&] {
+      const DiskSet admitted = disks.where([&](size_t d) { return disks[d].admitted(); });
+      const DiskSet since = pulses.with_a_pulse_after(last) & admitted;
+      const bool counts = scheduler.defends("any-new-pulse-shows-a-path");
+      return may_adopt(disks, pulses.holders() | (counts ? since : 0), heard);
+    };
+    if (co_await disks.changed().until(may, scheduler.now() + disks.timers().fence / 2))
+      co_return heard;
+  }
 }
 
 // Looks for hosts that still count on a disk which is out: see Promises. Each side writes before it

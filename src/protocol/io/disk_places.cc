@@ -72,6 +72,7 @@ void DiskPlaces::vacate(size_t place) {
 
 void DiskPlaces::Survey::add(const Sight& sight) {
   if (sight.label.cluster.origin != origin) return;
+  if (latest.disks == 0 || sight.label.cluster.follows(latest)) latest = sight.label.cluster;
   book.absorb(*sight.book, origin);
   if (sight.step.follows(step)) step = sight.step;
   places = step.places.any() ? step.places : places | first_places(sight.label.cluster.disks);
@@ -205,6 +206,9 @@ Task<Result<>> DiskPlaces::move(size_t place, const Survey& survey, const Result
   if (!there) co_return tl::unexpected(there.error());
   if (!survey.is_newest(there->label, place) && scheduler_.defends("a-move-checks-the-header"))
     co_return failure("here that address leads to another disk");
+  // A maintenance may have moved the cluster to copies of its LUNs.
+  if (survey.latest.follows(there->label.cluster) && scheduler_.defends("no-move-to-the-past"))
+    co_return failure("the disk there is from before the last maintenance");
   const std::string address = spell(survey.book.disks[place].address);
   Opened disk = co_await host_.open(place, address, Use::kOwn);
   if (!disk) co_return tl::unexpected(disk.error());

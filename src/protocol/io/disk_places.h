@@ -71,6 +71,7 @@ class DiskPlaces {
   // What all the cluster's disks that were seen say.
   struct Survey {
     ClusterId origin = 0;
+    Cluster latest;  // Of its revisions.
     AddressBook book;
     std::array<uint32_t, kMaxDisks> copies{};
     Step step;

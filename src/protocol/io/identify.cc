@@ -1,5 +1,7 @@
 #include "protocol/io/identify.h"
 
+#include "protocol/layout/notices.h"
+
 namespace tenure {
 namespace {
 
@@ -23,10 +25,36 @@ DiskSet places_of(const Disks& disks, const Cluster& cluster) {
   return places.any() ? places : disks.all();
 }
 
+// A header's word on which disks vote may be out of date, so only its places count here.
 bool is_majority(const Disks& disks, const Cluster& cluster, DiskSet some) {
   const Step step = newest_step(disks, cluster);
-  return step.places.any() ? is_majority_of(step.voting(cluster.disks), some)
-                           : disks.is_majority(some);
+  return step.places.any() ? step.is_most(some, cluster.disks) : disks.is_majority(some);
+}
+
+// A disk that the headers leave without a vote may have it back. This host may then need that disk
+// for a majority, and so for any ordinary read of the marks.
+Task<> catch_up_with_the_marks(Disks& disks) {
+  Scheduler& scheduler = disks.scheduler();
+  const Cluster& cluster = disks.cluster();
+  const SectorNo marks = cluster.layout.marks();
+  Step newest = disks.step();
+  DiskSet heard;
+  const auto ask = [&](size_t place) -> Task<> {
+    Buffer found;
+    for (;; co_await scheduler.sleep(kLabelPatience)) {
+      co_await disks.changed().until([&] { return disks[place].session() != 0; });
+      if ((found = co_await disks[place].read(Range{marks}, Lane::kBallot))) break;
+    }
+    const SectorView sector = sector_at(*found, 0);
+    const Step step = is_intact(sector, cluster.id, marks) ? decode_marks(sector).step : Step();
+    if (step.follows(newest) && step.fits(cluster.disks)) newest = step;
+    heard.set(place);
+    disks.changed().notify();
+  };
+  Tasks asking;
+  for (const size_t place : places_in(disks.all())) asking.spawn(ask(place));
+  co_await disks.changed().until([&] { return disks.step().is_most(heard, cluster.disks); });
+  if (newest != disks.step()) disks.adopt(newest);
 }
 
 bool is_miscounted(const Disks& disks, const Cluster& cluster) {
@@ -62,8 +90,11 @@ Result<> check_labels(const Disks& disks) {
   const Cluster cluster = likeliest_cluster(disks).value_or(Cluster{});
   const DiskSet unlabelled = disks.blank() | disks.where([&](size_t d) {
     const Label& label = disks[d].label();
+    // A new disk may have been given the address of one that had come back blank.
+    const bool has_moved_here = label.copy > 0 && label.place != d && label.place < disks.size() &&
+                                disks[label.place].label() == label;
     return label.kind == Label::Kind::kOtherData || label.is_old() || label.predates(cluster) ||
-           disks[d].is_a_copy() ||
+           disks[d].is_a_copy() || has_moved_here ||
            (label.cluster == cluster && label.place == d && !is_miscounted(disks, cluster) &&
             disks[d].disk().size() < cluster.layout.sectors());
   });
@@ -79,10 +110,14 @@ Result<> check_labels(const Disks& disks) {
 
 // Hosts that run close such disks at once. While none ran, one with the old list may have joined.
 Result<> check_no_smaller_cluster(const Disks& disks, const Cluster& cluster) {
-  const DiskSet old =
-      disks.where([&](size_t d) { return disks[d].label().serves_fewer_disks(cluster); });
+  const DiskSet seats = newest_step(disks, cluster).seats(cluster.disks);
+  const DiskSet old = disks.where([&](size_t d) {
+    const Label& label = disks[d].label();
+    return seats[d] && label.predates(cluster) && label.state == Label::State::kOpen &&
+           (seats & ~label.seats()).any();
+  });
   for (const size_t place : places_in(old)) {
-    if (old.count() < majority_of(disks[place].label().cluster.disks)) continue;
+    if (!is_majority_of(disks[place].label().seats(), old)) continue;
     return failure(
         "disk {} ({}) is from before disks were added, so a host with the old list may be using "
         "it: stop every host, and run `tenure maintain` with every disk",
@@ -148,6 +183,8 @@ Task<Result<>> identify(Disks& disks, ClusterMemory newest_seen, LastRenewal las
       }
       if (auto alone = check_no_smaller_cluster(disks, *cluster); !alone) co_return alone;
       disks.expect(*cluster, newest_step(disks, *cluster));
+      if (disks.step().not_voting().any() && scheduler.defends("a-joiner-reads-the-vote"))
+        co_await catch_up_with_the_marks(disks);
       co_return {};
     }
     // Of an even number of voters, half may be the cluster's and half not.
@@ -217,8 +254,13 @@ std::optional<std::string> misfit(const Disks& disks, size_t place, const Cluste
   if (label.cluster.origin != cluster.origin) return "belongs to another cluster";
   if (label.place == place && disks[place].replaced()) return was_replaced(place);
   if (is_miscounted(disks, cluster) && label.cluster == cluster) {
-    return fmt::format("belongs to a cluster of {} disks, but {} are listed", cluster.disks,
-                       disks.size());
+    const std::string_view remedy =
+        cluster.disks < disks.size()
+            ? ". If tenure.toml lists fewer, delete this host's note of disks that have moved: "
+              "`disks` in its state folder, and the `.disks` file beside the socket"
+            : "";
+    return fmt::format("belongs to a cluster of {} disks, but {} are listed{}", cluster.disks,
+                       disks.size(), remedy);
   }
   if (label.predates(cluster)) {
     return fmt::format("is from before the last maintenance: run `tenure disk repair {}`", place);

@@ -5,6 +5,7 @@
 
 #include "base/backoff.h"
 #include "base/on_exit.h"
+#include "protocol/io/other_data.h"
 
 namespace tenure {
 namespace {
@@ -423,8 +424,7 @@ Task<bool> Link::ask_for_label() {
   label_read_ = sent;
   if (reading->label.kind == Label::Kind::kTenure) gate_.note_ours();
   if (reading->mend) mend_header(*reading->mend);
-  if (armed_ && cluster_ && label_.serves_fewer_disks(*cluster_)) close_to_the_old_list();
-  tell_header_of_the_step();
+  if (cluster_ && label_.state == Label::State::kOpen) co_await tell_header_of_the_disks();
   co_return true;
 }
 
@@ -435,23 +435,42 @@ void Link::mend_header(const Extent& headers) {
   send_write(headers, Lane::kPulse, [](bool) {});
 }
 
-// A restored disk has lost that too. Any host's write may land late, and the next look mends that.
-void Link::tell_header_of_the_step() {
-  if (session_ == 0 || label_.state != Label::State::kOpen || !step_.follows(label_.step) ||
-      step_.is_seated_as(label_.step) || !scheduler_.defends("headers-tell-of-the-places"))
-    return;
+Label Link::with_the_present_disks() const {
   Label told = label_;
-  told.step = step_;
-  mend_header(encode_headers(told));
+  const bool is_outdated = step_.places.any() && (session_ != 0 || !step_.is_seated_as(told.step));
+  if (is_outdated && step_.follows(label_.step) && scheduler_.defends("headers-tell-of-the-places"))
+    told.step = step_;
+  // With the present count in its label, no maintenance with the old list can open it either.
+  if (label_.cluster.disks < cluster_->disks) {
+    told.state = Label::State::kClosed;
+    told.cluster.disks = cluster_->disks;
+  }
+  return told;
 }
 
-// With the present count in its label, no maintenance with the old list can open it either.
-void Link::close_to_the_old_list() {
-  if (label_.place != place_ || *raw_writes_ > 0 || channel_.is_writing(Layout::kHeaders)) return;
-  Label closed = label_;
-  closed.state = Label::State::kClosed;
-  closed.cluster.disks = cluster_->disks;
-  send_write(encode_headers(closed), Lane::kPulse, [](bool) {});
+// A host that boots with an old list goes by the headers, and a restored disk has an old one. That
+// disk is told even if it is from before a maintenance or a repair, and so is of no use here.
+// Any host's write may land late, and the next look mends that.
+Task<> Link::tell_header_of_the_disks() {
+  const Label found = label_;
+  const Label told = with_the_present_disks();
+  if (told == found) co_return;
+  if (session_ != 0) co_return mend_header(encode_headers(told));
+
+  const auto may_tell = [&] {
+    const bool is_left_behind =
+        found.predates(*cluster_) || (found.cluster == cluster_ && replaced());
+    return is_left_behind && label_ == found && found.place == place_ && armed_ && has_a_place_ &&
+           !has_other_data_ && *raw_writes_ == 0 && !channel_.is_writing(Layout::kHeaders) &&
+           scheduler_.defends("unused-disks-hear-of-the-places");
+  };
+  if (!may_tell()) co_return;
+  const uint64_t connection = disk_.connection();
+  const auto start = co_await await_callback<Result<Buffer>>(
+      scheduler_, [&](auto done) { channel_.read(kSignatures, Lane::kPulse, done); });
+  if (connection != disk_.connection()) co_return;
+  has_other_data_ = start && starts_with_other_data(**start);
+  if (may_tell()) send_write(encode_headers(told), Lane::kPulse, [](bool) {});
 }
 
 void Link::set_label(const Label& label) {
@@ -470,6 +489,7 @@ void Link::update_session() {
   if (label_.kind != Label::Kind::kUnread) {
     later_ = cluster_ && label_.cluster.follows(*cluster_);
   }
+  has_other_data_ = false;
   heard_ = last_heard();
   if (ours && heard_ && *heard_ < scheduler_.now() - time_for_a_restore_)
     returned_ = scheduler_.now();

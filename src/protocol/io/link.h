@@ -202,8 +202,8 @@ class Link {
   Task<bool> insist_on_label();
   Task<bool> ask_for_label();
   void mend_header(const Extent& headers);
-  void tell_header_of_the_step();
-  void close_to_the_old_list();
+  Label with_the_present_disks() const;
+  Task<> tell_header_of_the_disks();
   void set_label(const Label& label);
   void update_session();
 
@@ -254,6 +254,7 @@ class Link {
 
   bool armed_ = false;
   bool header_is_bad_ = false;
+  bool has_other_data_ = false;  // Though it has a header that this cluster has left behind.
   Time lags_until_ = kLongAgo;
   Time last_missed_ = kLongAgo;
 

@@ -1,5 +1,7 @@
 #include "protocol/layout/address_book.h"
 
+#include <algorithm>
+
 namespace tenure {
 
 static_assert(Layout::kAddresses.count > kMaxDisks);
@@ -21,6 +23,10 @@ void AddressBook::absorb(const Bytes& sectors, ClusterId origin) {
                     fields.get<uint8_t>() != 0};
     if (read.place < kMaxDisks) plan = read;
   }
+}
+
+Generation AddressBook::version() const {
+  return std::max(plan.version, std::ranges::max(disks, {}, &Entry::version).version);
 }
 
 Extent AddressBook::encode(ClusterId origin) const {

@@ -37,6 +37,11 @@ struct AddressBook {
   // Takes what is newer in one disk's Layout::kAddresses.
   void absorb(const Bytes& sectors, ClusterId origin);
   Extent encode(ClusterId origin) const;
+  // At least every version in it, or 0 if nothing was ever written.
+  Generation version() const;
+
+  static constexpr Range kDisks{Layout::kAddresses.first, kMaxDisks};
+  static constexpr Range kPlan{Layout::kAddresses.first + kMaxDisks};
 
   std::array<Entry, kMaxDisks> disks;
   Plan plan;

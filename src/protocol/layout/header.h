@@ -23,7 +23,7 @@ inline constexpr uint32_t kMostQueueBound = 1 << 20;
 struct Cluster {
   // Every checksum depends on it. Maintenance picks a new one, so no older sector is believed.
   ClusterId id = 0;
-  uint8_t disks = 0;  // Steps can change their number since: see Label::step.
+  uint8_t disks = 0;  // As formatted. Steps can change their number: go by Label::seats.
   Timers timers{};
   Layout layout;
   ClusterId origin = 0;   // The first ID, which names the cluster for good.
@@ -80,12 +80,9 @@ struct Label {
   bool is_old() const { return kind == Kind::kVersion1 || kind == Kind::kVersion2; }
   // Whether it is a disk of that cluster that maintenance has left behind.
   bool predates(const Cluster& current) const;
-  // Whether it is from before disks were added to that cluster, and would let in a host that still
-  // has the old list.
-  bool serves_fewer_disks(const Cluster& current) const {
-    return predates(current) && state == State::kOpen && cluster.disks < current.disks;
-  }
   DiskSet places() const { return step.all(cluster.disks); }
+  // The disks that a host or a maintenance would take the cluster to have, from this one alone.
+  DiskSet seats() const { return step.seats(cluster.disks); }
   // Whether it was written to another LUN than this, which is then a snapshot or a clone.
   bool was_copied_to(std::string_view lun) const;
   // Whether nothing shows that this is the LUN that it was written to, though the cluster wants
@@ -106,8 +103,9 @@ struct Label {
   // If the last maintenance kept lost guests, the highest generation on the disks that listed them.
   Generation guests_as_of = 0;
   HostId kept_ids = 0;  // Those that it left open, on every disk that can ever have this revision.
-  // The last that changed the cluster's places, as far as this disk has been told. Unlike the
-  // marks, it is seldom written, and any reader of the disk has it before all else.
+  // The last that this disk has been told of, once the cluster's places have changed. Unlike the
+  // marks, it is seldom written, and any reader of the disk has it before all else. It is sure to
+  // follow only the places: the marks may have a later vote.
   Step step;
 
   bool operator==(const Label&) const = default;

@@ -43,7 +43,9 @@ struct Step {
   // holder. An audit without that disk is then blind too.
   bool blind = false;
   DiskSet moving;
-  bool leaving = false;  // They are to be removed, and not added.
+  // They are to be removed, and not added. With none moving, the disk that is kept out is to be
+  // replaced, though nobody has said that its array is vacated.
+  bool leaving = false;
   bool vacated = false;  // The operator's word that no image is left on their arrays.
 
   // In the order of the notebook.
@@ -69,6 +71,10 @@ struct Step {
   DiskSet voting(size_t formatted) const { return all(formatted) & ~not_voting(); }
   // Each majority under this step is one of these disks too.
   DiskSet side(size_t formatted) const { return all(formatted) & ~moving; }
+  // The disks that the cluster has: those on which some host may count. Every guard goes by this.
+  DiskSet seats(size_t formatted) const { return is_joint() ? places : side(formatted); }
+  // Takeovers will soon cease to wait for these arrays, so no new lease may name one.
+  DiskSet closed_to_images() const { return !leaving ? 0 : moving.any() ? moving : kept_out; }
   // For a reader with no ID: whether they meet every majority that a host can count on.
   bool is_most(DiskSet some, size_t formatted) const {
     return is_majority_of(side(formatted), some) && (!is_joint() || is_majority_of(places, some));

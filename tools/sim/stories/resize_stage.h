@@ -3,6 +3,7 @@
 // A cluster whose number of disks changes.
 
 #include "sim/stories/lost_stage.h"
+#include "sim/world/maintainer.h"
 
 namespace tenure::sim {
 
@@ -92,5 +93,19 @@ class ResizeStage : public LostStage {
  private:
   std::optional<Result<>> outcome_;
 };
+
+inline void power_off(Stage& cluster) {
+  for (const HostNumber host : cluster.world.all_hosts()) cluster.kill_host(host);
+}
+
+// Empty if it succeeded.
+inline std::string maintain_with(Stage& cluster, MaintenanceOptions options,
+                                 DiskSet listed = kAToE) {
+  Maintainer run(cluster.world, ResizeStage::kLeader, std::move(options), listed);
+  return run.await() ? "" : run.result()->error().reason;
+}
+inline std::string maintain(Stage& cluster, DiskSet without = {}, size_t listed = kMaxDisks) {
+  return maintain_with(cluster, {.keep_lost = true, .without = without}, first_places(listed));
+}
 
 }  // namespace tenure::sim

@@ -3,7 +3,6 @@
 #include "protocol/node_lease.h"
 #include "sim/stories/resize_stage.h"
 #include "sim/stories/rings.h"
-#include "sim/world/maintainer.h"
 
 namespace tenure::sim {
 namespace {
@@ -386,15 +385,6 @@ TEST(Resizing, LeavesDisksThatCanBeVotedOutAndRepaired) {
   cluster.wait(1min);
   EXPECT_THAT(cluster.acquire(kRival, "vm"), busy());
   EXPECT_EQ(cluster.resets(), 0U);
-}
-
-void power_off(ResizeStage& cluster) {
-  for (const HostNumber host : cluster.world.all_hosts()) cluster.kill_host(host);
-}
-
-std::string maintain(ResizeStage& cluster, DiskSet without = {}, size_t listed = kMaxDisks) {
-  Maintainer run(cluster.world, kLeader, {.keep_lost = true, .without = without}, listed);
-  return run.await() ? "" : run.result()->error().reason;
 }
 
 TEST(Resizing, MaintenanceGoesByTheNewDisks) {

@@ -4,6 +4,7 @@
 #include <optional>
 
 #include "protocol/admin/maintain.h"
+#include "protocol/io/movable_disk.h"
 #include "sim/world/world.h"
 
 namespace tenure::sim {
@@ -13,6 +14,9 @@ namespace tenure::sim {
 class Maintainer {
  public:
   Maintainer(World& world, HostNumber host, MaintenanceOptions options, size_t listed = kMaxDisks)
+      : Maintainer(world, host, std::move(options), first_places(listed)) {}
+  // The list has gaps for the others.
+  Maintainer(World& world, HostNumber host, MaintenanceOptions options, DiskSet listed)
       : world_(world), host_(host), listed_(listed), runtime_(world.start_tool(host)) {
     world.context().trace("maintenance starts on host {}", host);
     options.on_step = [this](const std::string& step) { note(step); };
@@ -63,7 +67,11 @@ class Maintainer {
       if (world_.setup().head_start) world_.context().head_starts[id] = world_.now();
     };
     std::vector<Disk*> disks = runtime_.disks();
-    disks.resize(std::min(disks.size(), listed_));
+    MovableDisk gap(runtime_.scheduler());
+    disks.resize(std::min(disks.size(), size_t{places_in(listed_).back()} + 1));
+    for (size_t place = 0; place < disks.size(); ++place) {
+      if (!listed_[place]) disks[place] = &gap;
+    }
     result_ = co_await maintain(runtime_.scheduler(), disks, std::move(options));
     note(*result_ ? "done" : result_->error().reason);
     runtime_.process().emit([this] { kill(); });
@@ -71,7 +79,7 @@ class Maintainer {
 
   World& world_;
   const HostNumber host_;
-  const size_t listed_;
+  const DiskSet listed_;
   Runtime& runtime_;
   std::optional<Chore<Maintained>> result_;
   std::optional<Task<>> task_;
