@@ -1,0 +1,20 @@
+# K751. After a change in the number of disks, a replaced disk never counts for a host that boots
+
+- **Status:** fixed
+- **Rank:** 3
+- **Test:** `AfterAChange.ADiskThatWasVotedBackInCountsForAHostThatBoots` in `tools/sim/stories/after_changes_test.cc`
+- **Found by:** a tester of 0.5.0, on real processes
+
+## How it showed
+
+After `disk add` and then `disk replace 1`, array 0 went down. No host that booted could join.
+
+## Cause
+
+The new disk's header got the whole step, which said that it was out, and was refreshed only when the places changed. A host that booted went by that vote, and needed both other disks before it could read the marks.
+
+## Fix
+
+A header is refreshed whole, at any later step. That alone would leave a power loss before the refresh, so a host that boots also goes only by a header's places until it has read the marks from a majority of them. That mends clusters that 0.5.0 has left so.
+
+It costs a write of each header after a vote, and one read at a boot while a header names a disk with no vote.
