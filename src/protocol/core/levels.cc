@@ -43,7 +43,7 @@ Task<std::map<HostId, Stamp>> read_older_pulses(Disks& disks) {
 
 // Such pulses may be all that a power loss has left, so only one that rises counts.
 Task<Result<>> check_no_older_host_runs(Disks& disks) {
-  if (disks.cluster().level >= kOldestPeerLevel) co_return {};
+  if (disks.cluster().level >= kOldestPeerLevel || disks.step().is_taken()) co_return {};
   Board board(disks, [](HostId) {});
   board.absorb(co_await read(disks, Ranges(disks.layout().marks_and_head()), From::kAll));
   if (board.marks().level >= kOldestPeerLevel) co_return {};

@@ -1,7 +1,5 @@
 #include "protocol/io/identify.h"
 
-#include "protocol/layout/notices.h"
-
 namespace tenure {
 namespace {
 
@@ -25,36 +23,14 @@ DiskSet places_of(const Disks& disks, const Cluster& cluster) {
   return places.any() ? places : disks.all();
 }
 
-// A header's word on which disks vote may be out of date, so only its places count here.
+// A header's word on which disks vote may be out of date, so only its places count here. The
+// marks, which a joiner polls on any one disk, put that right.
 bool is_majority(const Disks& disks, const Cluster& cluster, DiskSet some) {
   const Step step = newest_step(disks, cluster);
-  return step.places.any() ? step.is_most(some, cluster.disks) : disks.is_majority(some);
-}
-
-// A disk that the headers leave without a vote may have it back. This host may then need that disk
-// for a majority, and so for any ordinary read of the marks.
-Task<> catch_up_with_the_marks(Disks& disks) {
-  Scheduler& scheduler = disks.scheduler();
-  const Cluster& cluster = disks.cluster();
-  const SectorNo marks = cluster.layout.marks();
-  Step newest = disks.step();
-  DiskSet heard;
-  const auto ask = [&](size_t place) -> Task<> {
-    Buffer found;
-    for (;; co_await scheduler.sleep(kLabelPatience)) {
-      co_await disks.changed().until([&] { return disks[place].session() != 0; });
-      if ((found = co_await disks[place].read(Range{marks}, Lane::kBallot))) break;
-    }
-    const SectorView sector = sector_at(*found, 0);
-    const Step step = is_intact(sector, cluster.id, marks) ? decode_marks(sector).step : Step();
-    if (step.follows(newest) && step.fits(cluster.disks)) newest = step;
-    heard.set(place);
-    disks.changed().notify();
-  };
-  Tasks asking;
-  for (const size_t place : places_in(disks.all())) asking.spawn(ask(place));
-  co_await disks.changed().until([&] { return disks.step().is_most(heard, cluster.disks); });
-  if (newest != disks.step()) disks.adopt(newest);
+  if (step.places.none()) return disks.is_majority(some);
+  return disks.scheduler().defends("a-header-tells-no-vote")
+             ? step.is_most(some, cluster.disks)
+             : is_majority_of(step.voting(cluster.disks), some);
 }
 
 bool is_miscounted(const Disks& disks, const Cluster& cluster) {
@@ -183,8 +159,6 @@ Task<Result<>> identify(Disks& disks, ClusterMemory newest_seen, LastRenewal las
       }
       if (auto alone = check_no_smaller_cluster(disks, *cluster); !alone) co_return alone;
       disks.expect(*cluster, newest_step(disks, *cluster));
-      if (disks.step().not_voting().any() && scheduler.defends("a-joiner-reads-the-vote"))
-        co_await catch_up_with_the_marks(disks);
       co_return {};
     }
     // Of an even number of voters, half may be the cluster's and half not.

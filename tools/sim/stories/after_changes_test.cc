@@ -254,7 +254,9 @@ TEST(SlowArrays, DoNotKeepADiskFromBeingVotedOut) {
       Stage cluster({.hosts = 8});
       cluster.wait(1min);
       if (is_dead) cluster.kill_disk(kC);
-      cluster.slow({kA, kB, kC}, {.latency = latency}, kForGood);
+      // With C the quickest, a renewal is over before B has answered.
+      cluster.slow({kA, kC}, {.latency = latency}, kForGood);
+      cluster.slow({kB}, {.latency = latency + 200ms}, kForGood);
       cluster.wait(20s);
       const Result<> removed = cluster.remove_disk(kLeader, kC);
       EXPECT_TRUE(removed) << removed.error();
