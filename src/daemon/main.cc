@@ -34,7 +34,8 @@ struct Options : Config {
 
   std::string host_name() const { return name.value_or(asio::ip::host_name()); }
   Candidate as_candidate() const {
-    return {{socket, watchdog_socket}, host_name(), disks, image_disks.names, protected_devices};
+    return {{socket, watchdog_socket}, host_name(),       disks,
+            image_disks.names,         protected_devices, listed_disks};
   }
 };
 

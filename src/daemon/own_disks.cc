@@ -29,9 +29,7 @@ Result<> OwnDisks::open() {
   const auto opener = [this](size_t place) {
     return open_at(place, routes_.addresses[place], routes_.targets[place], Use::kOwn);
   };
-  Result<DiskList> list = routes_.addresses == settings_.listed
-                              ? DiskList::open(routes_.addresses, opener)
-                              : DiskList::open_moved(routes_.addresses, opener);
+  Result<DiskList> list = DiskList::open_own(settings_.listed, routes_.addresses, opener);
   if (!list) return tl::unexpected(list.error());
   const auto knows = [this](const Cluster& cluster) {
     return settings_.state_dir && SeenClusters(*settings_.state_dir).knows(cluster);

@@ -120,8 +120,10 @@ Result<> check_disks(EventLoop& loop, const DiskList& list, const std::vector<Ro
 }
 
 // Returns the routes, as text.
-Result<std::string> check_fit(EventLoop& loop, const std::string& asked, const Heritage& own,
-                              const std::vector<std::string>& disks) {
+Result<std::string> check_fit(EventLoop& loop, const std::string& asked,
+                              const Candidate& candidate) {
+  const Heritage& own = candidate.heritage;
+  const std::vector<std::string>& disks = candidate.disks;
   if (auto feeder = connect_unix(loop.io(), own.watchdog_socket); !feeder)
     return failure("{}", feeder.error());
   const std::filesystem::path folder = std::filesystem::path(own.socket).remove_filename() / ".";
@@ -131,7 +133,7 @@ Result<std::string> check_fit(EventLoop& loop, const std::string& asked, const H
   if (asked == describe(own)) return {};
   // Opened as the daemon will open them, which shows an address that takes no durable writes.
   Routes routes{disks};
-  const auto list = DiskList::open_moved(disks, [&](size_t place) {
+  const auto list = DiskList::open_own(candidate.listed_disks, disks, [&](size_t place) {
     return find_route(disks[place]).and_then([&](const Route& route) {
       return open_disk(loop, disks[place], routes.targets.emplace_back(route), {});
     });
@@ -230,7 +232,7 @@ bool answer_vetting(EventLoop& loop, std::string asked, const Candidate& own) {
           })
           .and_then([&] { return check_can_protect(own.protected_devices); })
           .and_then([&] { return check_names_are_carried(own); })
-          .and_then([&] { return check_fit(loop, asked, own.heritage, own.disks); });
+          .and_then([&] { return check_fit(loop, asked, own); });
   fmt::print("{}", fit ? fmt::format("{}{}{}", describe(own), *fit, kFit) : fit.error() + "\n");
   std::fflush(stdout);
   return fit.has_value();

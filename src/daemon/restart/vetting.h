@@ -42,6 +42,7 @@ struct Candidate {
   std::vector<std::string> disks;
   std::map<std::string, std::string> image_names;
   std::vector<std::string> protected_devices;
+  std::vector<std::string> listed_disks;  // Before any move.
 
   // Whether these are the settings of which a program said `words`.
   bool was_vetted_as(const std::string& words) const;

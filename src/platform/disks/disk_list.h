@@ -21,6 +21,11 @@ class DiskList {
   // or in which a disk has moved to the address of one that is blank.
   static Result<DiskList> open_moved(const std::vector<std::string>& addresses,
                                      const Opener& opener);
+  // For a daemon, and the vetting of one: whichever of those suits a list that was `listed`.
+  static Result<DiskList> open_own(const std::vector<std::string>& listed,
+                                   const std::vector<std::string>& present, const Opener& opener) {
+    return present == listed ? open(present, opener) : open_moved(present, opener);
+  }
 
   std::vector<Disk*> pointers() const;
   std::vector<std::unique_ptr<Disk>> release() && { return std::move(disks_); }

@@ -408,10 +408,16 @@ class Maintenance {
   Chore<> plan_timers() {
     Cluster& next = result_.cluster;
     const Marks marks = newest_marks(remains_);
-    if (!options_.timers) next.timers = marks.setting.applied_to(next.timers);
     const Duration limit =
         std::min<Duration>(bench_.last_cluster().fence_limit(), marks.limit.allowed);
     next.stated_limit = in_tenths(limit);
+    const Timers set = options_.timers ? next.timers : marks.setting.applied_to(next.timers);
+    // In the header they would lengthen each claim. So under a low limit they stay a setting.
+    const bool fits = set.claim_span().fence <= limit || next.timers.claim_span().fence > limit ||
+                      !scheduler_.defends("set-timers-outlast-a-maintenance");
+    if (fits) next.timers = set;
+    setting_ =
+        fits ? TimerSetting() : TimerSetting{.number = 1, .ride_out = marks.setting.ride_out};
     if (next.timers.claim_span().fence <= limit) return {};
     return setback(
         Setback::kRefused,
@@ -620,7 +626,9 @@ class Maintenance {
       std::ranges::copy(encode_duty_to_drain(cluster, drained), std::back_inserter(extents));
     }
     ExtentBuilder marks(cluster.id, cluster.layout.marks());
-    encode_marks(carry_copies(remains_), marks);
+    Marks kept = carry_copies(remains_);
+    kept.setting = setting_;
+    encode_marks(kept, marks);
     extents.push_back(marks.finish());
     // A host that has been off since a disk moved still needs them.
     const Chore<AddressBook> book = co_await bench_.read_addresses();
@@ -700,6 +708,7 @@ class Maintenance {
   const uint32_t own_bound_;
   const uint64_t keeper_;
   std::vector<Remains> remains_;
+  TimerSetting setting_;
   bool keeps_events_ = false;
   Generation last_floor_ = 0;  // Before this run's seals.
   Generation guests_as_of_ = 0;
