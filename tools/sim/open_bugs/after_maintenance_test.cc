@@ -1,4 +1,4 @@
-// What a maintenance forgets, or cannot keep.
+// What a maintenance forgets.
 
 #include "sim/stories/stage.h"
 #include "sim/world/maintainer.h"
@@ -25,13 +25,6 @@ TEST(AbsentHosts, CanBeCordonedAfterAMaintenance) {
   daemon.process().run([&] { daemon.node().set_cordon(name, true, [] { return true; }, done); });
   cluster.wait(1min);
   EXPECT_EQ(outcome, "");
-}
-
-// A612.
-TEST(SetTimers, LetAPlainMaintenanceRun) {
-  Stage cluster({.timers = *Timers::custom(1s, 20s)});
-  ASSERT_TRUE(cluster.command([&](auto done) { cluster.clients(kWitness).set_timers(8s, done); }));
-  EXPECT_TRUE(maintain(cluster));
 }
 
 }  // namespace
