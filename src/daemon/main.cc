@@ -159,9 +159,7 @@ Result<std::vector<std::string>> apply_settings(const Options& options, NodeConf
   return unapplied;
 }
 
-Result<> serve(EventLoop& loop, const Options& options, char** argv) {
-  reap_inherited_children();
-  for (const std::string& risk : stay_resident()) loop.log(LogLevel::kWarning, risk);
+NodeConfig node_config(EventLoop& loop, const Options& options) {
   NodeConfig node{.host_name = options.host_name()};
   node.host_id = options.host_id;
   node.follows_cordons = true;
@@ -177,6 +175,13 @@ Result<> serve(EventLoop& loop, const Options& options, char** argv) {
     node.last_renewal =
         std::bind_front(&SeenClusters::last_renewal, SeenClusters(*options.state_dir));
   }
+  return node;
+}
+
+Result<> serve(EventLoop& loop, const Options& options, char** argv) {
+  reap_inherited_children();
+  for (const std::string& risk : stay_resident()) loop.log(LogLevel::kWarning, risk);
+  NodeConfig node = node_config(loop, options);
   const auto watchdog = FeederClient::connect(loop, options.watchdog_socket);
   if (!watchdog) return failure("refusing to run without a watchdog: {}", watchdog.error());
   if (Result<> locked = lock_socket(options.socket); !locked) return locked;
