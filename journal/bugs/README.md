@@ -10,10 +10,13 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-1024 fixed, 77 open, 34 no fix possible.
+1108 fixed, 97 open, 33 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
+| [A603](A603.md) | 1 | fixed | A `Guard` ends another user's share | `GuardedShares.OutlastAGuardWhoseOwnWasReleased`, `GuardedShares.OutlastAGuardWhoseOwnWasReleasedByAnotherThread`, `GuardedShares.OutlastAGuardWhoseOwnWasOffered`, `GuardedShares.AreReleasedOnceTheyAreTakenBack` in `src/client/holdings_test.cc` |
+| [A607](A607.md) | 1 | fixed | `lvmlockctl --drop` frees the lock of a volume that is being activated | `test_and_that_of_a_volume_which_it_has_yet_to_activate` in `tests/test_lvm_changes.py` |
+| [A608](A608.md) | 1 | fixed | A second `lvmlockctl --drop` turns a mounted volume's exclusive lock into a share | `test_a_drop_turns_no_exclusive_activation_into_a_share` in `tests/test_lvm_changes.py` |
 | [D1](D1.md) | 1 | fixed | A command that has dropped root keeps root's connection | `test_a_child_cannot_use_the_socket_that_it_inherits`, `test_a_process_that_drops_root_has_its_new_users_rights`, `test_a_program_that_is_set_user_id_root_keeps_its_rights` in `tests/test_dropped_root.py` |
 | [D2](D2.md) | 1 | fixed | An orphan that starts right after the grant is in no cgroup | `test_an_orphan_that_is_started_right_after_the_grant_keeps_the_lease` in `tests/test_escapes.py` |
 | [D3](D3.md) | 1 | fixed | `tenure run` releases under processes that the daemon would wait for | `test_a_descendant_in_a_containers_pid_namespace_keeps_the_lease`, `test_a_service_that_was_handed_the_socket_keeps_the_lease` in `tests/test_run_endings.py` |
@@ -48,6 +51,11 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K216](K216.md) | 1 | fixed | One offer is won twice, the second time after another host has rewritten the image | `test_an_offer_whose_image_has_moved_on_is_outdated` in `tests/test_bundles.py` |
 | [K217](K217.md) | 1 | fixed | A presenter is granted another process's offered image | `test_a_presenter_takes_no_image_that_was_offered_apart` in `tests/test_bundles.py` |
 | [K601](K601.md) | 1 | fixed | An image moves under a writer that `/proc/PID/fd` does not list | `test_so_does_one_whose_process_lists_no_descriptor`, `test_and_one_that_only_the_kernels_count_shows`, `test_and_a_loop_device_unless_it_is_read_only`, `test_or_hides_a_device` in `tests/test_image_writers.py` |
+| [K711](K711.md) | 1 | fixed | After `disk add`, running hosts leave a restored first disk open to a host with the old list | `AfterAChange.ARestoredFirstDiskLetsInNoHostWithTheOldList`, `AfterAChange.AFirstDiskThatWasRestoredWhileNoHostRanKeepsOutTheNewList` in `tools/sim/stories/after_changes_test.cc` |
+| [K721](K721.md) | 1 | fixed | A share leaves its count to a grant that never makes it | `shares_of_a_lun_and_its_partition` in `tools/san/open_images.py` |
+| [K722](K722.md) | 1 | fixed | A release flags only its own node of a protected LUN | `test_a_lease_ends_with_the_whole_family_read_only` in `tests/test_flag_owner.py` |
+| [K723](K723.md) | 1 | fixed | The image of a client that sees no /sys waits for no opener | `test_the_device_of_a_client_that_sees_no_sysfs_is_opened_and_awaited`, `test_a_file_has_its_identity_through_a_bind_mount` in `tests/test_claimed_images.py` |
+| [K724](K724.md) | 1 | fixed | A name with an image takes only the name, if the host does not know the image's folder | `test_a_file_has_its_identity_through_a_bind_mount`, `test_a_host_that_lacks_a_folders_line_is_refused_its_files`, `test_so_is_a_name_with_a_shared_file_that_no_host_has_used`, `test_and_a_name_that_is_its_path` in `tests/test_claimed_images.py`; `test_a_name_is_refused_if_its_image_is_missing` in `tests/test_image_paths.py` |
 | [L1](L1.md) | 1 | fixed | `tenure maintain` runs over a live host whose pulse it cannot read | `BlindMaintenance.OfOneDiskIsRefusedWhileAHostsPulseCannotBeRead`, `BlindMaintenance.OfThreeDisksIsRefusedWhileAHostsPulseCannotBeRead`, `BlindMaintenance.IsRefusedIfThePulseBecomesUnreadableDuringItsWatch`, `BlindMaintenance.MendsAnUnreadablePulseOnTheOnlyDisk` in `tools/sim/stories/blind_maintenance_test.cc` |
 | [L2](L2.md) | 1 | fixed | `tenure maintain` lets a generation fall | `BlindMaintenance.ExceedsAGenerationThatOnlyABadRecordAndItsPulseHad`, `BlindMaintenance.ExceedsAGenerationThatOnlyADiskThatIsLeftOutHas` in `tools/sim/stories/blind_maintenance_test.cc` |
 | [L5](L5.md) | 1 | fixed | The daemon aborts if its host expires between two looks at the clock | `ExpiryBetweenLooks.DoesNotCrashTheDaemon` in `tools/sim/stories/expiry_between_looks_test.cc` |
@@ -165,6 +173,14 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [Z5](Z5.md) | 1 | fixed | A file on a server gets another lease through a bind mount | `test_so_it_has_through_a_bind_mount` in `tests/test_images.py` |
 | [Z6](Z6.md) | 1 | fixed | A guest's `<lease>` does not wait for a file that it gained with no identity | `test_a_guest_that_gains_a_file_with_no_identity_waits_for_everything` in `tests/alone/test_named_images.py` |
 | [Z7](Z7.md) | 1 | fixed | An image's lease moves while a loop device on another node of it is mounted | `test_so_does_a_loop_mount_of_a_node_that_the_daemon_cannot_see` in `tests/alone/test_named_images.py` |
+| [A300](A300.md) | 2 | open | A host that has not seen a guest since its snapshot starts it on the base | `test_nor_does_a_host_that_has_not_seen_the_guest_since` in `tests/libvirt/old_definition_stories.py` |
+| [A301](A301.md) | 2 | fixed | A boot script starts a lost guest on an image that it has left | `test_a_script_that_runs_at_boot_does_not_start_it_on_an_image_that_it_has_left` in `tests/libvirt/old_definition_stories.py`; `test_nor_on_any_other_image_until_it_is_forgotten` in `tests/test_libvirt_stale_starts.py` |
+| [A505](A505.md) | 2 | fixed | With the cache, a page that every disk has lost gives a second holder | `PagesLostEverywhere.HideNoLeaseFromASearchOrFromALaterNote` in `tools/sim/stories/pages_lost_everywhere_test.cc`; `Pages.OneThatEveryDiskHasLostHidesNoLease` in `tools/sim/stories/pages_test.cc` |
+| [A507](A507.md) | 2 | fixed | A short rollback erases a definition or a receipt, and nobody notices | `RolledBackWill.GivesNoOldDefinitionOnceTheOtherDiskHasDied`, `RolledBackWill.ListsNoStoppedGuestOnceTheOtherDiskHasDied` in `tools/sim/stories/rolled_back_wills_test.cc` |
+| [A508](A508.md) | 2 | fixed | A host that lacks a disk gives an old list while that disk refuses a member's writes | `FirstSweeps.ReachEveryMemberThoughThatWillsDiskRefusesWrites` in `tools/sim/stories/first_sweeps_test.cc` |
+| [A510](A510.md) | 2 | open | A short rollback can erase a will's last change if its host dies within 6 s | `UnripeWills.GiveNoOldDefinition` in `tools/sim/open_bugs/unripe_wills_test.cc` |
+| [A600](A600.md) | 2 | open | A guest that still names a removed disk is believed once a new disk has that number | `ReusedNumbers.LeaveAGuestThatNamesOneUnmapped` in `tools/sim/open_bugs/reused_numbers_test.cc` |
+| [A602](A602.md) | 2 | open | A node that loses its state folder and its name in one crash passes for fenced | `test_a_renamed_node_with_no_state_folder_does_not_pass_for_fenced` in `tests/test_certain_fences.py` |
 | [D7](D7.md) | 2 | fixed | A signal to `tenure run` frees a lease that only it keeps | `test_a_signal_to_run_frees_no_lease_of_a_descendant_that_has_shed_every_link`, `test_the_keeper_keeps_no_pipe_of_a_run_that_has_gone` in `tests/test_run_endings.py` |
 | [D8](D8.md) | 2 | fixed | `tenure run` skips the wait for the kernel if SIGCHLD was ignored for a while | `test_a_commands_child_counts_though_sigchld_was_ignored_only_for_a_while` in `tests/alone/test_page_cache.py` |
 | [D9](D9.md) | 2 | fixed | An aborted release of a share can skip the wait for the kernel | `test_an_aborted_share_waits_for_the_kernel_whatever_other_shares_there_are` in `tests/alone/test_page_cache.py` |
@@ -191,7 +207,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [H5](H5.md) | 2 | fixed | Blind trust believes the rings of a disk that has only just forgotten | `BlindTrust.GoesOnlyByRingsOnSettledDisks` in `tools/sim/stories/blind_witnesses_test.cc` |
 | [H8](H8.md) | 2 | fixed | A restart of the daemon forgets that it disowned its snapshots | `Disowning.OutlastsARestartOfTheDaemon`, `Disowning.CostsARestartedDaemonNoResetAndEndsWithTheSnapshots` in `tools/sim/stories/disowned_restart_test.cc` |
 | [H15](H15.md) | 2 | fixed | A disk that is restored while another is down lets an epoch be won twice | `RepeatedEpochs.BringBackNoRecordThatHidesALiveHostsLeases`, `RepeatedEpochs.BringBackNoVerdictThatFreesALiveHostsLeases`, `RepeatedEpochs.BringBackNoLaterEpochThatFreesThem`, `RepeatedEpochs.BringBackNoPulsesThatMakeALiveHostSeemSilent`, `RepeatedEpochs.LetNobodyTakeALiveHostsId` in `tools/sim/stories/repeated_epochs_test.cc` |
-| [H19](H19.md) | 2 | no fix possible | Generations can fall if two disks fail and the wall clock is no guide | `SilentDisks.LetNoGenerationFallThoughAWallClockIsWrong`, `SilentDisks.LetNoBlindHostClaimAnEpochAgain` in `tools/sim/open_bugs/unseen_hosts_test.cc`; `HiddenLeaps.AreOutdoneByAMaintenanceHoweverFarAhead` in `tools/sim/open_bugs/hidden_leaps_test.cc`; `WallClocks.KeepGenerationsRisingThoughTwoDisksFail` in `tools/sim/stories/wall_clocks_test.cc` |
+| [H19](H19.md) | 2 | open | Generations can fall if two disks fail and the wall clock is no guide | `SilentDisks.LetNoGenerationFallThoughAWallClockIsWrong`, `SilentDisks.LetNoBlindHostClaimAnEpochAgain` in `tools/sim/open_bugs/unseen_hosts_test.cc`; `HiddenLeaps.AreOutdoneByAMaintenanceHoweverFarAhead` in `tools/sim/open_bugs/hidden_leaps_test.cc`; `WallClocks.KeepGenerationsRisingThoughTwoDisksFail` in `tools/sim/stories/wall_clocks_test.cc` |
 | [H20](H20.md) | 2 | fixed | A host with nothing but snapshots of LUNs grants leases that others hold | `NamedLuns.AHostWithNothingButSnapshotsGrantsNothing`, `NamedLuns.AHostThatBootsOnSnapshotsDoesNotJoin` in `tools/sim/stories/named_luns_test.cc`; `BlockPaths.OnlyALunWithAUniqueNameHasAWwid` in `src/platform/disks/block_paths_test.cc` |
 | [H21](H21.md) | 2 | fixed | A verdict rests on one disk, though a peer hears the host on another | `LoneWitness.GivesNoVerdictWhileAPeerHearsMore` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [H32](H32.md) | 2 | fixed | A stray host's drains count for a blind claimant that already has its verdict | `JudgedClaimants.AreDrainedByTheirJudge`, `JudgedClaimants.AreDrainedByANewHost`, `JudgedClaimants.AreDrainedOnceTheirIdIsUsedAgain` in `tools/sim/stories/outranked_claimants_test.cc` |
@@ -252,8 +268,27 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K356](K356.md) | 2 | fixed | A guest whose host dies just after it resumes is never listed | `test_a_guest_whose_host_dies_as_it_resumes_is_listed` in `tests/test_rescues.py`; `TakeBacks.OneThatIsRelistedOutlastsItsHostThoughTheDaemonDiedAtAnyStep` in `tools/sim/stories/starts_test.cc` |
 | [K361](K361.md) | 2 | fixed | A fenced host's guest with a long `--notice` is not listed as lost | `OrderOutcomes.AGuestThatStopsAsItsHostObeysIsListed` in `tools/sim/stories/order_outcomes_test.cc` |
 | [K417](K417.md) | 2 | fixed | A guest with local NVRAM is restarted on another host's copy | `test_a_guest_with_local_state_has_none` in `tests/test_libvirt_definitions.py` |
-| [K602](K602.md) | 2 | fixed | A guest with `virsh autostart --once` boots on the image that it had left | `test_nor_does_an_autostart_that_is_only_for_once`, `test_nor_the_service_that_resumes_guests_at_boot`, `test_nor_any_start_that_no_client_has_asked_for` in `tests/test_libvirt_stale_starts.py`; `test_libvirt_does_not_by_itself_start_it_on_an_image_that_it_has_left` in `tests/libvirt/comeback_stories.py` |
+| [K602](K602.md) | 2 | fixed | A guest with `virsh autostart --once` boots on the image that it had left | `test_nor_on_any_other_image_until_it_is_forgotten` in `tests/test_libvirt_stale_starts.py`; `test_libvirt_does_not_by_itself_start_it_on_an_image_that_it_has_left` in `tests/libvirt/comeback_stories.py` |
 | [K603](K603.md) | 2 | fixed | `env -S`, `runuser` and `setpriv` get a service's command past its refusal | `test_a_command_that_only_asks_a_service_is_refused` in `tests/test_run_endings.py` |
+| [K712](K712.md) | 2 | fixed | A lease that names a removed disk is taken over with no drain | `MovedImages.AreDrainedForATakerThatNamesTheirDisk`, `MovedImages.AreDrainedAfterAReader`, `MovedImages.AreDrainedThoughTheDeadHoldersIdIsInUseAgain`, `MovedImages.AreDrainedAfterAHolderIsKilledOnALiveHost`, `RemovedDisks.LeaveAHolderUnmappedThoughOthersGetTheirNumbers` in `tools/sim/stories/moved_images_test.cc`; `DeviceArrays.RuleOutNoDeviceForALeaseWhoseDiskHasLeft` in `src/daemon/holders/device_arrays_test.cc` |
+| [K713](K713.md) | 2 | fixed | `disk replace` misses a guest that starts while the new disk is written | `Plan.TakesNoNewLeaseOnTheOldArray`, `Plan.EndsForAnUnmappedLeaseThatCameAsTheNewDiskWasWritten` in `tools/sim/stories/replacement_plans_test.cc` |
+| [K714](K714.md) | 2 | fixed | A replacement that was called off is finished later, with a stale `--vacated` | `Plan.ShowsInStatusUntilTheOperatorEndsItInItsFirstRound`, `Plan.ThatNoHostHasSeenEndsToo`, `Plan.CanBeEndedWhileTheNewDiskIsWritten`, `Plan.CanBeEndedThoughTheOldDiskIsDown`, `Plan.DoesNotGoByAnOldWordThatTheArrayIsVacated` in `tools/sim/stories/replacement_plans_test.cc` |
+| [K715](K715.md) | 2 | fixed | With a disk voted out, the runbook's rescue can only erase every guest's definition | `SecondLostArray.LeavesTheGuestsIfTheFirstWasVotedOut`, `SecondLostArray.LeavesTheGuestsOnTheOperatorsWord` in `tools/sim/stories/after_changes_test.cc` |
+| [K716](K716.md) | 2 | fixed | Daemons write to a replaced LUN, though it now holds a file system | `RetiredDisk.IsNotWrittenAgainOrOnceItHasOtherData` in `tools/sim/stories/replacement_plans_test.cc` |
+| [K725](K725.md) | 2 | fixed | A protected device stays writable after its lease | `test_a_device_that_was_exempt_at_its_grant_keeps_the_flag_of_its_end`, `test_a_partition_has_a_flag_of_its_own_under_its_disks` in `tests/test_flag_owner.py` |
+| [K726](K726.md) | 2 | fixed | A protected device becomes read-only under its holder once it is added again | `test_a_partition_that_is_added_again_is_still_its_holders` in `tests/test_flag_owner.py`; `protected_volume_is_added_again` in `tools/san/protected_devices.py` |
+| [K727](K727.md) | 2 | fixed | A reload makes a device read-only under a process that has it open for writing | `test_no_writer_is_overlooked` in `tests/test_flag_owner.py` |
+| [K728](K728.md) | 2 | open | A host can swap to a protected volume without its lease | `protected_swap_by_hand`, `protected_swap_in_fstab` in `tools/san/protected_devices.py` |
+| [K731](K731.md) | 2 | fixed | A drain boots a guest that has been stopped, from a definition older than its snapshot | `test_one_that_has_arrived_unseen_and_been_stopped_is_not_booted` in `tests/libvirt/drain_stories.py`; `test_one_that_is_stopped_on_purpose_as_it_arrives_is_not` in `tests/test_libvirt_marks.py`; `Marks.OneThatTheHookSaysWasStoppedDoesNot` in `tools/sim/stories/marks_test.cc` |
+| [K732](K732.md) | 2 | fixed | A drain that takes over two minutes loses a guest whose destination's libvirtd has crashed | `test_a_guest_that_ends_in_its_migration_runs_again_while_the_next_takes_minutes` in `tests/libvirt/drain_stories.py`; `test_one_that_libvirt_ends_as_it_arrives_is_rescued_there` in `tests/test_libvirt_marks.py`; `Marks.AnArrivalThatEndsKeepsItsLeaseAndIsLostIfItsHostDiesAtAnyStep` in `tools/sim/stories/marks_test.cc` |
+| [K733](K733.md) | 2 | fixed | A drain destroys the last copy of a guest that has no definition | `test_the_last_copy_of_a_guest_with_no_definition_is_kept` in `tests/libvirt/drain_stories.py` |
+| [K734](K734.md) | 2 | fixed | A drain replaces a right persistent definition with a stale one | `test_it_is_replaced_when_the_guest_comes_there`, `test_until_then_it_starts_nothing`, `test_a_pending_change_outlasts_a_start_on_the_guests_own_host` in `tests/libvirt/old_definition_stories.py` |
+| [K735](K735.md) | 2 | fixed | A drain migrates a guest that has since been told to park, or been given a label | `test_a_guest_that_changes_during_a_migration_stays` in `tests/libvirt/drain_stories.py`; `test_one_that_is_being_parked_does_not_migrate` in `tests/test_libvirt_marks.py` |
+| [K736](K736.md) | 2 | fixed | A guest with a writable local folder is restarted on another host's folder | `test_a_guest_with_local_state_has_none` in `tests/test_libvirt_definitions.py` |
+| [K737](K737.md) | 2 | fixed | After two disks are removed, a guest with two leases never comes back | `RemovedDisks.KeepNoLeaseOfAGuestFromIt`, `MovedImages.AreDrainedForATakerThatNamesTheDiskThatLeft` in `tools/sim/stories/moved_images_test.cc` |
+| [K741](K741.md) | 2 | fixed | After a change of hostname, every fence of a running node succeeds | `test_a_node_keeps_its_name_until_it_has_left_cleanly` in `tests/test_certain_fences.py` |
+| [K742](K742.md) | 2 | fixed | A kubelet runs under an out-of-service taint with the other effect | `test_no_kubelet_is_admitted_under_a_taint_of_either_effect`, `test_an_operators_taint_counts_whatever_its_effect` in `tests/test_kubernetes_controller.py` |
+| [K743](K743.md) | 2 | fixed | After a restore and a maintenance, a certain fence succeeds for a host that was never reset | `CertainFences.TakeNoRestoredListingForProof` in `tools/sim/stories/certain_fences_test.cc` |
 | [L7](L7.md) | 2 | fixed | Two readers' writes interleave across a writer that skips their disk | `ReadersPastAWriter.WaitForAReaderThatEndedBeforeIt`, `ReadersPastAWriter.WaitForItOnItsOwnHostToo`, `ReadersPastAWriter.SeeThatItHasEndedIfTheWriterCould`, `ReadersPastAWriter.WaitForAReaderWhoseHostDiedBeforeIt`, `ReadersPastAWriter.WaitForAReaderWhoseIdHasANewHolder`, `ReadersPastAWriterInAFleet.WaitForAReaderWhoseVerdictHasNotReachedThem` in `tools/sim/stories/readers_past_a_writer_test.cc` |
 | [L17](L17.md) | 2 | fixed | A host that goes blind during its claim wins an epoch that has been won | `LatePosts.AreAwaitedByAHostThatGoesBlindDuringItsClaim` in `tools/sim/stories/late_posts_test.cc` |
 | [L20](L20.md) | 2 | fixed | `disk repair` forgets an undrained holder once its host ID is used again | `UnheardWriters.CountOnceTheirIdIsUsedAgain`, `UnheardWriters.CountOnceTheirSuccessorHasLeft`, `UnheardWriters.CountIfTheirHostHasLeft`, `Repair.IsRefusedAtTheOldAddressByAHostThatTrustsItsDisksBlind` in `tools/sim/stories/unheard_writers_test.cc`; `OutrankedClaimants.AreNotForgottenByARepair` in `tools/sim/stories/outranked_claimants_test.cc` |
@@ -367,7 +402,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [T963](T963.md) | 2 | fixed | A lost guest can get a snapshot between two failing rescues, and come back on its base | `test_a_lost_guest_gets_no_snapshot_between_two_rescues` in `tests/test_rescue_remainders.py` |
 | [T1000](T1000.md) | 2 | fixed | A host that lacks a disk gives an old list, though a member has the true one | `FirstSweeps.ReachEveryMemberBeforeTheFinderOfANewerWillListsIt`, `FirstSweeps.ReachEveryMemberBeforeTheFinderOfANewerReceiptLeavesAGuestOut` in `tools/sim/stories/first_sweeps_test.cc` |
 | [T1022](T1022.md) | 2 | fixed | A guest with a local backing file is restarted on another host's old copy of it | `test_a_guest_with_local_state_has_none` in `tests/test_libvirt_definitions.py` |
-| [T1023](T1023.md) | 2 | fixed | Autostart boots a lost guest from an old definition, on the base of its snapshot | `test_it_does_not_start_on_the_base_of_its_snapshot`, `test_only_an_operator_starts_it_on_another_image` in `tests/test_libvirt_stale_starts.py` |
+| [T1023](T1023.md) | 2 | fixed | Autostart boots a lost guest from an old definition, on the base of its snapshot | `test_it_does_not_start_on_the_base_of_its_snapshot`, `test_nor_on_any_other_image_until_it_is_forgotten` in `tests/test_libvirt_stale_starts.py` |
 | [T1026](T1026.md) | 2 | fixed | A disk that the guest ejects stays in its definition | `test_a_disk_that_the_guest_ejects_leaves_it` in `tests/test_libvirt_definitions.py` |
 | [T1060](T1060.md) | 2 | fixed | A program that connected to its storage before its first grant gets no drain | `test_even_if_it_connected_before_its_first_grant`, `test_but_not_if_it_is_the_server_or_another_process_has_connected` in `tests/test_uncovered_writers.py` |
 | [T1081](T1081.md) | 2 | fixed | Autostart brings a lost guest back without a disk that it had | `test_but_not_without_one_of_them` in `tests/test_libvirt_stale_starts.py` |
@@ -433,6 +468,20 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [Z11](Z11.md) | 2 | fixed | A restore is undone under a host whose wall clock was behind | `WrongWallClocks.LetNoUndoneRestoreBringBackAnHeir` in `tools/sim/stories/undone_restores_test.cc` |
 | [A1](A1.md) | 3 | fixed | A reload reports success though it has not applied a setting | `test_a_reload_applies_each_setting_or_says_that_it_has_not` in `tests/test_config.py` |
 | [A2](A2.md) | 3 | fixed | `tenure` dies of SIGPIPE halfway through its work | `test_commands_finish_their_work_and_give_their_status` in `tests/test_gone_readers.py` |
+| [A100](A100.md) | 3 | fixed | `tenure run` never ends where /proc is not mounted | `test_a_file_has_its_identity_through_a_bind_mount` in `tests/test_claimed_images.py` |
+| [A101](A101.md) | 3 | fixed | `who PATH` says that nobody has an image that is held | `test_a_name_that_drains_does_not_hide_its_images_holder` in `tests/test_image_paths.py` |
+| [A200](A200.md) | 3 | fixed | A reload with "-" for a dead disk passes its vetting, and kills the daemon | `test_a_reload_with_a_list_that_no_daemon_starts_with_is_refused` in `tests/test_reload_lists.py` |
+| [A500](A500.md) | 3 | fixed | A parked guest is listed as lost after one other host reboots | `Parking.HostsWithSlowClocksNeverSeemToHaveJoinedSince` in `tools/sim/stories/parking_test.cc` |
+| [A501](A501.md) | 3 | fixed | A host that lacks a disk gets no grant, for good, if a sweep's note reached only that disk | `SweepNotes.ReachAHostThatLacksTheOnlyDiskThatTookOne` in `tools/sim/stories/sweep_notes_test.cc` |
+| [A601](A601.md) | 3 | open | If `tenure node` is killed while it waits, the manager does not start in that boot | `node_killed_as_it_waits` in `tools/qemu/nodes.py` |
+| [A604](A604.md) | 3 | fixed | A cancelled thread leaks a grant, aborts the process, or breaks its `Client` | `ClientTest.ACancelledThreadGivesUpWhatItHasNotHeardOf`, `ClientTest.ACancelledThreadEndsOnlyAfterItsGuard` in `src/client/client_test.cc` |
+| [A605](A605.md) | 3 | fixed | `Proxy::hold` ignores the generation that it presents, if its process once offered that lease | `test_a_process_takes_a_lease_back_from_the_one_that_took_its_offer` in `tests/test_proxies.py` |
+| [A606](A606.md) | 3 | fixed | A `Proxy` call that has timed out takes effect later | `test_a_change_whose_sender_gave_up_before_its_turn_has_no_effect` in `tests/test_proxies.py` |
+| [A609](A609.md) | 3 | fixed | With one array down, a host that has parked a guest cannot leave | `Parking.ItsHostCanLeaveWhileItsArrayIsDownAndTheNextStartWaitsForThat` in `tools/sim/stories/parking_test.cc` |
+| [A610](A610.md) | 3 | fixed | A restart just after a handover loses the holder's process ID | `Restart.JustAfterAHandoverKeepsTheHoldersProcess` in `tools/sim/stories/restarts_test.cc` |
+| [A611](A611.md) | 3 | open | A host that is down cannot be cordoned after a maintenance, or once its ID has been taken | `AbsentHosts.CanBeCordonedAfterAMaintenance` in `tools/sim/open_bugs/after_maintenance_test.cc` |
+| [A613](A613.md) | 3 | fixed | A crash of the daemon makes `AsyncClient` forget a cancel | `Unanswered.KeepsACancelForAsLongAsItsRequest` in `src/client/unanswered_test.cc` |
+| [A614](A614.md) | 3 | open | Two bad sectors of a free host ID stop every grant | `BadRecords.OfAFreeIdHoldUpNoAcquireBesideABadDoor` in `tools/sim/open_bugs/bad_records_test.cc` |
 | [C1](C1.md) | 3 | fixed | While a disk is down, one bad record of an ID that has no verdict holds up every acquire | `BadRecords.OfAHostThatHasJustDiedHoldUpNoAcquire`, `BadRecordsOfTheDead.DelayNoFailoverAndHoldUpNoUnmappedLease`, `BadRecordsOfTheDead.HideNoLastGrant` in `tools/sim/stories/dead_records_test.cc`; `BadRecords.OfAnIdThatNobodyWonHoldUpNoAcquire` in `tools/sim/stories/unwon_records_test.cc` |
 | [D11](D11.md) | 3 | fixed | Any local user can stall the daemon with Unix sockets, or forge a holder's | `test_a_strangers_socket_name_does_not_pass_for_a_holders_old_socket` in `tests/test_strangers.py` |
 | [D12](D12.md) | 3 | fixed | Requests that wait for the disks have no limit | `test_requests_that_wait_for_the_disks_count_against_their_user` in `tests/test_floods.py` |
@@ -464,6 +513,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [F800](F800.md) | 3 | fixed | A daemon hangs in a read while a disk is replaced | `test_a_read_does_not_spin_once_a_disk_that_answered_stops_counting` in `tests/test_past_seeds.py` |
 | [F902](F902.md) | 3 | fixed | `tenure disk replace` with a clone of the old disk succeeds, and changes nothing | `Replacing.ACloneOfTheOldDiskIsRefused` in `tools/sim/stories/replacing_test.cc` |
 | [F903](F903.md) | 3 | fixed | `tenure disk add` of two disks succeeds after it has added two others | `Resizing.SucceedsOnlyForTheDisksThatWereAskedFor` in `tools/sim/stories/resizing_test.cc` |
+| [F904](F904.md) | 3 | fixed | A maintenance erases the addresses of disks that have moved | `Addresses.OutlastAMaintenance`, `Addresses.LeadToNoDiskFromBeforeAMaintenance` in `tools/sim/stories/replacement_plans_test.cc` |
 | [F907](F907.md) | 3 | fixed | A certain fence is refused for a node that died with its lease | `CertainFences.KnowTheHolderThoughItsClockHasBeenSetForward` in `tools/sim/stories/certain_fences_test.cc` |
 | [G3](G3.md) | 3 | fixed | A status says `healthy` while its own check of the sectors is failing | `test_the_first_status_shows_an_unreadable_sector_on_a_slow_disk` in `tests/test_disk_health.py` |
 | [G6f](G6f.md) | 3 | fixed | One stalled device keeps every failed holder's lease on its host | `test_a_stalled_array_holds_up_only_the_leases_that_name_it`, `test_a_stalled_array_holds_up_no_guest_of_another_even_after_a_restart`, `test_a_stalled_device_holds_up_no_holder_that_wrote_elsewhere`, `test_a_stalled_file_system_of_the_hosts_holds_up_no_killed_holder` in `tests/alone/test_unrelated_stalls.py`; `DisksBeside.AreKnownOnlyIfEveryPathSharesASessionWithOne` in `src/daemon/holders/device_arrays_test.cc` |
@@ -553,6 +603,38 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K622](K622.md) | 3 | fixed | Status says `healthy` while guests stay down, and the doctor passes a guest that can never be restarted | `test_a_cluster_is_not_healthy_while_a_guest_is_down`, `test_the_doctor_names_a_guest_that_could_not_be_restarted` in `tests/test_guests_down.py` |
 | [K623](K623.md) | 3 | fixed | `tenure fence` gives one answer for a dead host, one that left, and a misspelt name | `test_fence_tells_a_dead_host_from_one_that_left_and_from_a_wrong_name` in `tests/test_timers.py` |
 | [K624](K624.md) | 3 | fixed | `tenure lost` shows a hash for a name, the log blames a healthy host, and status gives two times to one expiry | `test_a_libvirt_guest_with_no_definition_is_down_under_its_name` in `tests/test_guests_down.py`; `Fleet.AHostThatFailsToStartAGuestIsNotSaidToHaveLostIt` in `src/ha/fleet_test.cc`; `StatusView.ThisHostHasOneTimeToItsExpiry` in `src/cli/status/status_view_test.cc` |
+| [K729](K729.md) | 3 | fixed | One request from any user aborts the daemon, or has it write a file outside the pool | `test_no_location_of_a_users_crashes_the_daemon_or_has_it_write_elsewhere` in `tests/test_claimed_images.py` |
+| [K730](K730.md) | 3 | fixed | A user with no right to a device makes it read-only under root's holder | `test_a_flag_goes_only_for_a_user_that_may_write_the_device`, `test_a_user_with_no_right_to_a_device_is_refused_its_lease`, `test_nor_does_its_name_open_a_device_that_has_no_identity` in `tests/test_claimed_images.py` |
+| [K751](K751.md) | 3 | fixed | After a change in the number of disks, a replaced disk never counts for a host that boots | `AfterAChange.ADiskThatWasVotedBackInCountsForAHostThatBoots` in `tools/sim/stories/after_changes_test.cc` |
+| [K752](K752.md) | 3 | fixed | A change in the number of disks never ends if an array and the command's host die | `JointStep.EndsThoughItsLeaderAndAnyOneDiskAreLost`, `JointStep.EndsAfterAPowerLossThatANewDiskDoesNotSurvive`, `JointStep.ThatNeedsADeadDiskLeavesTheLeaseToTheOperator`, `JointStep.IsEndedByACommandThatThenDoesItsOwnJob` in `tools/sim/stories/after_changes_test.cc` |
+| [K753](K753.md) | 3 | fixed | No disk can be voted out, replaced or added while the arrays take a second | `SlowArrays.DoNotKeepADiskFromBeingVotedOut` in `tools/sim/stories/after_changes_test.cc` |
+| [K754](K754.md) | 3 | fixed | A refused `disk add` makes a later maintenance stop halfway | `AfterAChange.ThatWasRefusedNothingHasBeenWritten`, `AfterAChange.ThatWasCutShortAMaintenanceCanAddTheDisks` in `tools/sim/stories/after_changes_test.cc` |
+| [K755](K755.md) | 3 | fixed | `disk replace` takes another place's address, and then no daemon can start | `test_a_replacement_is_refused_the_address_of_another_place`, `test_a_daemon_starts_though_its_note_has_one_address_twice` in `tests/test_replace.py` |
+| [K756](K756.md) | 3 | fixed | A repaired or restored disk never gets the addresses back | `Addresses.ComeBackToADiskThatHasLostThem` in `tools/sim/stories/replacement_plans_test.cc` |
+| [K757](K757.md) | 3 | fixed | `disk replace` says "refused" after it has retired the old disk | `test_a_replacement_that_has_retired_the_old_disk_does_not_say_refused` in `tests/test_replace.py` |
+| [K758](K758.md) | 3 | fixed | `maintain --add-disks` is refused for good after a live change | `AfterAChange.AMaintenanceCanAddDisksInAnyFreePlaces`, `AfterAChange.AMaintenanceThatAddsDisksCanBeKilledAfterAnyLabel` in `tools/sim/stories/after_changes_test.cc` |
+| [K761](K761.md) | 3 | fixed | lvcreate often fails for a protected group's first thin pool | `test_udevs_event_for_an_earlier_device_of_that_number_flags_nothing` in `tests/test_flag_owner.py`; `protected_group_makes_thin_pools` in `tools/san/protected_devices.py` |
+| [K762](K762.md) | 3 | fixed | A typo in tenure.toml stops udev from protecting devices, with no reload | `test_a_typo_in_the_settings_does_not_stop_udev` in `tests/test_flag_owner.py` |
+| [K763](K763.md) | 3 | fixed | No volume is protected in a group whose name has one of LVM's reserved words | `protected_group_makes_thin_pools` in `tools/san/protected_devices.py` |
+| [K771](K771.md) | 3 | fixed | `tenure park` stops a guest that cannot be started again | `test_it_keeps_its_room_on_a_host_that_is_over_its_limit`, `test_one_that_no_service_would_start_is_left_running` in `tests/test_parking.py` |
+| [K772](K772.md) | 3 | fixed | After a maintenance, the first host to join takes the others' guests | `Placer.WhatWasFoundBeforeAMaintenanceHasNotWaitedSince` in `src/ha/fleet_test.cc` |
+| [K773](K773.md) | 3 | fixed | A drain says "moved" of a guest that has lost its definition | `test_a_guest_has_not_moved_if_it_has_lost_its_definition_on_the_way` in `tests/libvirt/drain_stories.py` |
+| [K774](K774.md) | 3 | fixed | A drain that is hung up on lets a second overfill the destination | `test_a_migration_that_outlasts_its_drain_keeps_its_room` in `tests/libvirt/drain_stories.py` |
+| [K775](K775.md) | 3 | fixed | A drain cancels a backup that libvirt is running | `test_a_backup_is_left_to_run` in `tests/libvirt/drain_stories.py` |
+| [K776](K776.md) | 3 | fixed | `tenure capacity` misses parked guests whose mark has lapsed | `Marks.HostsThatBootWhileItsOwnRunsDoNotLetItsDeathStartIt`, `Marks.TwoThirdsThatBootAfterItsDeathAreEnough` in `tools/sim/stories/marks_test.cc` |
+| [K777](K777.md) | 3 | fixed | `tenure capacity` is wrong while another host is silent | `Forecast.DoesNotPackASilentHostWithOneThatDiesLater` in `src/ha/placement_test.cc` |
+| [K778](K778.md) | 3 | fixed | `tenure guests` says "comes back" of a guest with a local kernel | `test_one_that_needs_something_of_its_hosts_says_so` in `tests/test_libvirt_definitions.py` |
+| [K779](K779.md) | 3 | fixed | A guest that outlasts `tenure park` is not parked if it is paused before it stops | `test_it_is_parked_though_it_is_paused_before_it_stops` in `tests/test_libvirt_marks.py`; `Marks.AGuestThatIsBeingParkedStaysListedWhileItIsPaused` in `tools/sim/stories/marks_test.cc` |
+| [K780](K780.md) | 3 | fixed | Two drains overfill a host with guests that have no definition | `test_so_does_a_guest_with_no_definition` in `tests/libvirt/drain_stories.py` |
+| [K781](K781.md) | 3 | fixed | An unpark is reported as a failed start | `Marks.AnUnparkOnAnotherHostIsNoFailedStart` in `tools/sim/stories/marks_test.cc`; `test_it_keeps_its_room_on_a_host_that_is_over_its_limit` in `tests/test_parking.py` |
+| [K783](K783.md) | 3 | fixed | One destination that hangs costs a drain an hour for each guest, and pins them | `test_a_host_whose_libvirtd_hangs_is_passed_over` in `tests/libvirt/drain_stories.py` |
+| [K791](K791.md) | 3 | fixed | A short stall during a boot keeps the kubelet down for good | `test_admission_asks_again_while_tenure_cannot_say` in `tests/test_kubernetes_controller.py` |
+| [K792](K792.md) | 3 | fixed | If `tenure node` ends once while it waits, the manager never starts | `test_a_node_that_waits_outlasts_its_daemon` in `tests/test_certain_fences.py` |
+| [K793](K793.md) | 3 | fixed | `tenure node` is often refused at the first boot after disks were added | `NodeLeases.AreOnlyForRootOnTheirOwnHostWithAWatchdogAndEveryDisk` in `tools/sim/stories/certain_fences_test.cc` |
+| [K794](K794.md) | 3 | fixed | With a full will, `tenure node` succeeds, and no fence can | `NodeLeases.AreListedThoughTheWillIsFull` in `tools/sim/stories/certain_fences_test.cc` |
+| [K795](K795.md) | 3 | fixed | The runbook's maintenance hangs on a node | `life_of_a_node` in `tools/qemu/nodes.py` |
+| [K796](K796.md) | 3 | fixed | The controller's account can change more than its taint | `test_the_controller_may_change_nothing_but_its_taint` in `tests/managers/kubernetes_stories.py` |
+| [K797](K797.md) | 3 | fixed | One old pod with a finalizer keeps a node's kubelet down | `test_a_pod_that_has_ended_keeps_no_taint` in `tests/test_kubernetes_controller.py` |
 | [L3](L3.md) | 3 | fixed | A presenter that dies makes a held lease show as free, and kills a later offer | `DeadPresenter.NeverMakesStatusShowAHeldLeaseAsFree`, `DeadPresenter.NeverMakesAWatchSayThatNobodyLeads`, `DeadPresenter.DoesNotUseUpAnOfferThatIsMadeAfterItsVerdict` in `tools/sim/stories/dead_presenters_test.cc` |
 | [L8](L8.md) | 3 | fixed | A watcher does not hear of a leader whose ring was lost | `LostRings.ALeaderWhoseWritesFailForAMomentIsHeardOfOnceItHasRecovered`, `LostRings.ALeaderWhoseDaemonRestartsIsHeardOfOnceItHasResumed` in `tools/sim/stories/lost_rings_test.cc` |
 | [L9](L9.md) | 3 | fixed | A writer that waits for a live host's drain keeps readers out for the whole outage | `DrainWaiters.AWriterThatWaitsForALiveHostsDrainLetsAReaderPass` in `tools/sim/stories/drain_waiters_test.cc` |
@@ -582,7 +664,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [P25](P25.md) | 3 | fixed | With the shortest timers, a host notices snapshots only by chance | `Snapshots.AreNoticedAfterFourRenewalsWithTheShortestTimers` in `tools/sim/stories/young_snapshots_test.cc` |
 | [R105](R105.md) | 3 | fixed | The daemon uses freed memory when a grant ends in two ways at once | `test_a_grant_may_end_by_its_scope_and_by_its_holders_exit_at_once` in `tests/test_request_sequences.py` |
 | [R106](R106.md) | 3 | fixed | An image that has aliases cannot be handed over | `test_a_file_is_handed_over_with_its_aliases`, `test_so_is_one_that_was_offered_with_a_name` in `tests/test_image_paths.py` |
-| [R108](R108.md) | 3 | fixed | A lease whose image is a relative path that leads nowhere is never granted | `test_a_name_is_granted_if_its_image_stays_missing` in `tests/test_image_paths.py` |
+| [R108](R108.md) | 3 | fixed | A lease whose image is a relative path that leads nowhere is never granted | `test_a_name_is_refused_if_its_image_is_missing` in `tests/test_image_paths.py` |
 | [R121](R121.md) | 3 | fixed | A path on a hung file server blocks every thread of its client | `test_a_lookup_holds_up_no_other_thread` in `tests/test_slow_paths.py` |
 | [R122](R122.md) | 3 | fixed | A value that is sent again can be published with a later term | `test_a_value_for_an_earlier_term_is_not_published_with_a_later_one` in `tests/test_resent_values.py` |
 | [R141](R141.md) | 3 | no fix possible | A mark that is copied before the record of forks has its holder keeps the lease | `test_nor_does_one_that_is_copied_before_the_daemon_sees_a_holder_that_has_forked` in `tests/test_fork_record.py` |
@@ -600,7 +682,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R426](R426.md) | 3 | fixed | Free huge pages count as room for a guest without libvirt that uses none | `test_but_not_for_a_guest_that_used_none` in `tests/test_ha_room.py` |
 | [R428](R428.md) | 3 | fixed | A guest whose host dies at the switch of a migration, or during a snapshot, is not listed | `test_one_that_is_stopped_to_migrate_is_listed_until_it_arrives` in `tests/test_libvirt_pauses.py`; `Migrations.ButNotIfItHasArrivedAndBeenStopped`, `Migrations.OneThatIsTakenBackIsListedAtEveryStep` in `tools/sim/stories/migrations_test.cc` |
 | [R429](R429.md) | 3 | fixed | Receipts that are zeroed in a spare ID's will list a stopped guest as lost | `SpareWill.ListsNoStoppedGuestWhoseReceiptsAreZeroed`, `SpareWill.NorIfOneOfThoseDisksWasNeverFilled` in `tools/sim/stories/spare_wills_test.cc` |
-| [R440](R440.md) | 3 | no fix possible | A receipt that is zeroed on a disk that a spare ID's holder never reached lists a stopped guest | `SpareWill.ListsNoStoppedGuestWhoseOnlyReceiptAtHandIsZeroedOnAnUnfilledDisk` in `tools/sim/open_bugs/unfilled_wills_test.cc` |
+| [R440](R440.md) | 3 | no fix possible | A receipt that is zeroed on a disk that a spare ID's holder never reached lists a stopped guest | `ZeroedReceipt.ListsNoStoppedGuestWhoseOnlyReceiptAtHandIsZeroedOnAnUnfilledDisk` in `tools/sim/open_bugs/unfilled_wills_test.cc` |
 | [R441](R441.md) | 3 | fixed | A cordon is lost if each disk is replaced while its host is down | `Cordons.OfAHostThatIsDownOutlastTheReplacementOfEachDisk` in `tools/sim/stories/cordons_test.cc` |
 | [R442](R442.md) | 3 | open | A guest that is stopped and resumed past libvirt is unlisted for up to 11 s | `test_so_is_one_that_is_stopped_and_resumed_past_libvirt` in `tests/test_libvirt_pauses.py` |
 | [R444](R444.md) | 3 | fixed | A rescued guest whose holder has only the socket, and vanishes while the daemon is away, is started again | `test_a_rescued_guest_whose_holder_has_only_the_socket_stays_stopped` in `tests/test_unreported_ends.py` |
@@ -619,6 +701,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [S101](S101.md) | 3 | fixed | A release that an opener outlives hangs if the daemon restarts | `test_a_release_that_is_outlived_is_answered_after_a_crash` in `tests/test_image_waiters.py` |
 | [S104](S104.md) | 3 | fixed | An opener that is no process holds up a release's answer, and a shutdown | `test_a_shutdown_ends_what_has_an_ended_holders_image_open` in `tests/test_image_waiters.py`; `open_volume` in `tools/san/open_images.py` |
 | [S143](S143.md) | 3 | fixed | A file on NFS 4.0 is refused with a remedy that does not help | `hidden_writers_on_nfs` in `tools/san/hidden_writers.py` |
+| [S220](S220.md) | 3 | open | A guest stays paused at its source if its destination dies in the switch | `test_its_source_resumes_it_if_the_destination_dies_before_it_ran` in `tests/test_libvirt_arrivals.py` |
 | [S300](S300.md) | 3 | fixed | A loop device on another file of the same name keeps an image | `test_a_loop_device_goes_by_its_files_inode_and_not_its_name`, `test_so_does_a_ring_once_its_server_has_answered` in `tests/test_image_writers.py` |
 | [S309](S309.md) | 3 | fixed | Status says `healthy` while a lost guest's start hangs | `test_nor_while_its_second_start_hangs` in `tests/test_guests_down.py`; `GuestLists.AGuestIsDownUntilItsRescueIsSettled`, `GuestLists.TheEstatesCountAnOpenRescue` in `tools/sim/stories/guest_lists_test.cc` |
 | [S500](S500.md) | 3 | fixed | A libvirt guest with no definition is not counted as down among over 2,000 lost leases | `test_it_counts_among_thousands_of_lost_locks` in `tests/test_guests_down.py` |
@@ -807,6 +890,15 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [Z23](Z23.md) | 3 | fixed | A rescued guest that dies before it hears of its grant stays down | `test_a_guest_that_dies_before_it_hears_of_its_grant_is_tried_elsewhere` in `tests/test_ha.py` |
 | [Z93](Z93.md) | 3 | fixed | A rescuer mixes two definitions of one lost guest, and its daemon crashes | `Definitions.OneThatComesToLightDuringARescueIsCopiedAfresh` in `tools/sim/stories/rescues_test.cc` |
 | [Z96](Z96.md) | 3 | fixed | A request can go unanswered for over 15 s after its wait has ended | `test_every_request_is_answered_soon_after_its_wait` in `tests/test_past_seeds.py` |
+| [A102](A102.md) | 4 | open | A protected LUN stays read-only after another host has made it a physical volume | `test_and_once_it_is_a_physical_volume` in `tests/test_flag_owner.py` |
+| [A201](A201.md) | 4 | fixed | After `timers set` under a limit of less than 24 s, a plain maintenance is refused | `MaintainedTimers.StayThoughAClaimUnderThemWouldPassTheLimit` in `tools/sim/stories/maintained_timers_test.cc` |
+| [A303](A303.md) | 4 | open | A drain can send a guest to a host whose will is full | `test_no_guest_is_sent_to_a_host_whose_will_is_full` in `tests/libvirt/drain_stories.py` |
+| [A304](A304.md) | 4 | open | A drain that is killed just as a migration begins can let another overfill the destination | `test_so_does_one_that_has_yet_to_reach_its_destination` in `tests/libvirt/drain_stories.py` |
+| [A502](A502.md) | 4 | open | Connections that keep breaking in mid-pulse, each within 2 s of the last, get the host reset | `AimedBreaks.ResetNoHost` in `tools/sim/open_bugs/aimed_breaks_test.cc` |
+| [A503](A503.md) | 4 | fixed | A daemon that takes over does not renew while a write to its folder hangs | `test_a_new_daemon_renews_while_a_write_to_its_folder_hangs` in `tests/test_stalled_starts.py` |
+| [A506](A506.md) | 4 | open | On disks that take up to 12 s for a write, a host may fail to leave | `SlowestLeaves.EndWithinAFenceTime` in `tools/sim/open_bugs/slowest_leaves_test.cc` |
+| [A509](A509.md) | 4 | open | With the cache, a daemon that returns late beside a stalled and a crowded array can be reset | `CrowdedCaches.LeaveRoomForEveryLateReturn` in `tools/sim/open_bugs/crowded_caches_test.cc` |
+| [A615](A615.md) | 4 | fixed | After a restart of `lvmlockd`, an older report keeps deactivated volumes locked | `test_an_older_report_keeps_no_volume_locked` in `tests/test_lvm_changes.py` |
 | [B1](B1.md) | 4 | fixed | Hosts that boot together can get a host reset that needs a very narrow array | `SlowJoins.LeaveRoomOnANarrowerDisk` in `tools/sim/stories/slow_joins_test.cc` |
 | [D37](D37.md) | 4 | no fix possible | A grant can make the removal of an idle device fail | `test_a_grant_opens_no_device_that_nobody_has_open` in `tests/alone/test_page_cache.py`; `test_the_grant_of_an_image_opens_no_other_device` in `tests/alone/test_page_cache.py`; `open_volume` in `tools/san/open_images.py` |
 | [E2](E2.md) | 4 | fixed | One slow disk of three puts a failover off by up to 4.5 s | `OneSlowDisk.HardlyDelaysAFailover` in `tools/sim/stories/one_slow_disk_test.cc` |
@@ -856,6 +948,17 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K632](K632.md) | 4 | open | After a power loss with an array down, a format for 2,000 grants later than one for 960 | `LargeFormat.GrantsAsSoonAfterAPowerLossWithAnArrayDown` in `tools/sim/open_bugs/large_power_losses_test.cc` |
 | [K633](K633.md) | 4 | fixed | Small guests spread over every host, and a large one stays off though all would fit | `Fleet.SmallGuestsLeaveRoomForLargeOnes` in `src/ha/fleet_test.cc` |
 | [K634](K634.md) | 4 | fixed | A guest that is still listed from an earlier death delays the next restart by 10 s | `Fleet.WhatIsLeftOfAnEarlierDeathDelaysNoRestart`, `Placer.AnEstateThatIsBackAfterAFailedStartIsNoNewDeath` in `src/ha/fleet_test.cc` |
+| [K764](K764.md) | 4 | fixed | A new lock disk stays read-only on every other host | `test_a_luns_flag_goes_on_every_host_once_it_is_a_lock_disk` in `tests/test_flag_owner.py` |
+| [K782](K782.md) | 4 | fixed | A guest is restarted beside a paused guest of its group | `Placement.APausedGuestKeepsItsGroupAway` in `src/ha/placement_test.cc` |
+| [K801](K801.md) | 4 | fixed | The Kubernetes controller resets healthy nodes as an outage of the network ends | `test_a_node_gets_its_whole_time_after_an_outage_that_a_call_sat_out`, `test_a_call_that_fails_or_ends_late_counts_as_an_outage` in `tests/test_kubernetes_controller.py` |
+| [K802](K802.md) | 4 | fixed | After a short stall, Pacemaker does not fence a dead node for 15 minutes | `test_the_agent_lists_the_nodes_through_a_stall` in `tests/test_certain_fences.py` |
+| [K803](K803.md) | 4 | fixed | Two nodes can reset each other | `CertainFences.OfEachOtherResetOnlyOneHost` in `tools/sim/stories/certain_fences_test.cc` |
+| [K804](K804.md) | 4 | fixed | A host of 0.4.1 that boots during `disk add` is let in, and then reset | `AfterAChange.HasBegunNoOlderHostCanJoin` in `tools/sim/stories/after_changes_test.cc` |
+| [K811](K811.md) | 4 | open | One array's death stops all grants for as long as a heavy load lasts | `test_the_loss_of_an_array_stops_no_load_that_the_fleet_was_carrying` in `tests/slow/test_fleet_limits.py` |
+| [K812](K812.md) | 4 | open | Beside a dead array, hosts make their own gaps, and a death then stops grants | `test_free_leases_are_granted_while_a_host_is_dead` in `tests/test_dead_arrays.py` |
+| [K813](K813.md) | 4 | open | With one array down and the others under 0.25 s, a failover takes 79 s | `test_a_failover_takes_a_minute_at_most` in `tests/test_dead_arrays.py` |
+| [K814](K814.md) | 4 | open | With one array dead, a stall of 15 s gets free leases refused | `test_a_stall_beside_a_dead_array_gets_no_free_lease_refused` in `tests/slow/test_fleet_limits.py` |
+| [K815](K815.md) | 4 | open | After 2,000 hosts lose power, their leases are back only after 204 s | `test_two_thousand_hosts_have_their_leases_two_minutes_after_a_power_loss` in `tests/slow/test_fleet_limits.py` |
 | [L4](L4.md) | 4 | fixed | With no fault at all, a handover from an idle host stalls until its next renewal | `DoubtedGivers.AnIdleHostThatOffersTwoLeasesHandsOverAtOnce`, `DoubtedGivers.AnIdleHostThatOffersOneLeaseAndReleasesAnotherHandsOverAtOnce`, `DoubtedGivers.AnOldOfferIsTakenAtOnceWhenTheFenceTimeIsUnderTwoRenewals` in `tools/sim/stories/doubted_givers_test.cc` |
 | [L11](L11.md) | 4 | open | While a host cannot drain for a holder that ended, its readers and handovers of that lease wait for disks that they do not need | `OwnStrays.HoldUpNoReaderThatNeedsOtherDisks`, `OwnStrays.HoldUpNoHandoverThatNeedsOtherDisks` in `tools/sim/open_bugs/own_strays_test.cc` |
 | [L14](L14.md) | 4 | fixed | A handover waits for a claim that rests on one disk of three | `RestingClaims.DoNotRestOnOneDiskOfThree` in `tools/sim/stories/resting_claims_test.cc` |
@@ -970,7 +1073,6 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [S161](S161.md) | 4 | open | No dead host's lease moves while most arrays keep breaking their connections together | `BriefBreaks.OfEveryDiskDelayNoFailoverPastAMinute` in `tools/sim/open_bugs/brief_breaks_test.cc`; `BriefBreaks.ThatKeepComingPutOffAFailoverOnlyUntilTheyEnd` in `tools/sim/stories/restore_signs_test.cc` |
 | [S162](S162.md) | 4 | fixed | After a power loss beside an array that holds writes, a lease is free for seconds while hosts wait for it | `test_waiters_take_prompt_turns_while_an_array_holds_writes` in `tests/test_crossed_faults.py` |
 | [S200](S200.md) | 4 | fixed | With the cache, pages kept a crowded array full while a late host needed it | `LateReturns.FindRoomOnAnArrayThatIsOwedPages` in `tools/sim/stories/late_returns_test.cc` |
-| [S220](S220.md) | 4 | open | A guest stays paused at its source if its destination dies in the switch | `test_its_source_resumes_it_if_the_destination_dies_before_it_ran` in `tests/test_libvirt_arrivals.py` |
 | [S261](S261.md) | 4 | fixed | A request that waits for its host's join can be answered late | `Seeds.From` in `tools/sim/CMakeLists.txt` |
 | [S263](S263.md) | 4 | fixed | While an array refuses writes, a host that has just joined lists no lost guest | `FirstSweeps.NorWhileAnArrayRefusesWrites` in `tools/sim/stories/first_sweeps_test.cc` |
 | [S320](S320.md) | 4 | fixed | Hosts that wait for one image swap its parts until their waits end | `test_waiters_for_one_image_take_turns_though_every_claim_ripens` in `tests/test_ripening.py` |
@@ -1110,6 +1212,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [Z92](Z92.md) | 4 | fixed | If one array pauses while the others are busy, every host surveys all pulses | `Laggards.AreNotSurveyedByEveryHostAtOnceIfTheOtherArraysAreBusy` in `tools/sim/stories/laggards_test.cc` |
 | [Z94](Z94.md) | 4 | fixed | A joiner that has a voucher before its first audit waits for minutes | `BootingHost.JoinsALargeClusterSoonWhileAnArrayIsDown` in `tools/sim/stories/boots_test.cc` |
 | [Z95](Z95.md) | 4 | fixed | A failover is late while one array flaps and some host lacks another | `UnsureWinners.KeepOutNoHostThatHasEveryArray` in `tools/sim/stories/unsure_winners_test.cc`; `test_a_flapping_array_delays_no_failover_on_other_seeds` in `tests/test_crossed_faults.py` |
+| [A504](A504.md) | 5 | fixed | An open bug's test can hide two holders | `Breaches.AreNamedUnlessTheyAreTheTestsOwnBug`, `Breaches.OneThatIsExpectedMustShowAndExcusesNoOther` in `tools/sim/breaches_test.cc` |
 | [C2](C2.md) | 5 | fixed | A test's disk could lose its port to another test | `test_a_black_box_disk_keeps_its_port_while_it_is_down` in `tests/test_rig.py` |
 | [G5](G5.md) | 5 | fixed | Fault tests were weakened, and not restored | `Generators.ChaosAsksForEveryLeaseBeforeItsLastPowerCut` in `tools/judge/generators/generators_test.cc`; `test_starved_arrays_reset_nobody`, `test_starved_arrays_meet_their_targets` in `tests/slow/test_sick_rows.py` |
 | [G7](G7.md) | 5 | fixed | A test's disk server died now and then, and failed CI | `test_a_disk_outlives_clients_that_hang_up`, `test_only_the_rig_starts_an_nbdkit_that_listens` in `tests/test_rig.py` |
