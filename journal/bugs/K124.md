@@ -20,12 +20,11 @@
 | Two of `BriefBreaks` | The failover comes 59.7 s after the break, not 39.3. No host reads the table once it has joined, so none is enrolled, and each waits for [the longest fence time](T800.md) that the format allows. |
 | `OneArrayDown.ANewNameIsGrantedAfterASecondRestarts` | It takes 40.8 s, not 38.6, and fails on 4 seeds of 7. It has not been traced. |
 | `LateReceipt.AnEarlyTrialEndsWithItsClaim` | The will has not changed 0.5 s after the claim, on 2 seeds of 7. It has not been traced. |
-| `Repair.TwoNewDisksForOnePlaceAreNeverBothUsed` | Its first grant is refused. Since [F900](F900.md) its host must check the time before its first pulse on the new disk, and a peer with a stale disk does not count as checked in. |
 | `Laggards.StayPassedOverWhileTheOtherArraysAreBusy` | One acquire takes 1.6 s, and must take under 0.8. Since F900 a start needs a census, and no host begins one ahead of time for that alone. To begin it once leave is ripe, on quick arrays only, was not tried. |
 
 ## Fix
 
-Eight run unchanged with the cache forced on, and each is expected to fail. Four that fail only on some seeds pass on their own, and run only without the cache.
+Seven run unchanged with the cache forced on, and each is expected to fail. Four that fail only on some seeds pass on their own, and run only without the cache.
 
 ## Cost
 

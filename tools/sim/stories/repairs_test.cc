@@ -15,7 +15,7 @@ TEST(Repair, TwoNewDisksForOnePlaceAreNeverBothUsed) {
   cluster.wait(5s);
   cluster.clients(kHolder).repair_disk(kC, [](const Result<>&) {});
   cluster.wait(1s);
-  cluster.hide(kHolder, {kA, kB}, 30s);
+  cluster.fail_sectors({kHolder}, {kA, kB}, {cluster.layout().marks()}, 30s);
   cluster.wait(20s);
   cluster.kill_host(kHolder);
   cluster.wait(1min);
@@ -23,9 +23,10 @@ TEST(Repair, TwoNewDisksForOnePlaceAreNeverBothUsed) {
   ASSERT_TRUE(cluster.start_all());
   cluster.wait(2min);
 
+  // The rival may need the holder to check in, so they share B until the grant.
+  cluster.hide(kRival, {kA}, 1min);
+  EXPECT_THAT(cluster.acquire(kRival, "vm", 20s), granted());
   cluster.hide(kHolder, {kB}, 10s);
-  cluster.hide(kRival, {kA}, 10s);
-  EXPECT_THAT(cluster.acquire(kRival, "vm"), granted());
   EXPECT_THAT(cluster.acquire(kHolder, "vm"), testing::Not(granted()));
   EXPECT_EQ(cluster.state_of(kC, kHolder), DiskState::kEmpty);
 }
