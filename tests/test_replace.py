@@ -164,3 +164,15 @@ def test_a_replacement_that_has_retired_the_old_disk_does_not_say_refused(cluste
     cluster.servers[new].kill()
     message = running.communicate(timeout=6 * ROUND)[1]
     assert running.returncode == 69 and "The old disk is retired" in message, message
+
+
+def test_a_new_disk_gets_the_sector_size_of_the_others(cluster):
+    *cluster.disks, new = [str(cluster.folder / f"wide{number}") for number in range(4)]
+    for path in *cluster.disks, new:
+        with open(path, "wb") as file:
+            file.truncate(2 << 30)
+    cluster.format("--sector-size", "4096", "--will-size", "256KiB")
+    alpha, = cluster.join("alpha")
+    code, events = command(alpha, "replace", "2", new)
+    assert code == 0, events
+    assert "4096" in cluster.tenure("dump", "--json", new).stdout.split('"sector_bytes"')[1][:8]

@@ -18,3 +18,5 @@ It looked for images before the fill, and nothing refused one afterwards.
 The steps that vote the old disk out close it to new leases, and every host has adopted them before the look. A replacement or a repair looks again just before it retires the old disk, which finds unmapped leases, and those of hosts of 0.5.0.
 
 It costs a second read of the areas, and a lease that names the disk is refused until the new one votes. With `--vacated` neither happens: guests on the new array have that same number, and must be able to fail over.
+
+A lease that is granted after the last look, and is not refused, is like one that comes just after the command. Nothing can tell that its image is on the old array.

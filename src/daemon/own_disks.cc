@@ -48,7 +48,15 @@ DiskPlaces::Opened OwnDisks::open_at(size_t place, const std::string& address, c
                                      Use use) {
   const auto token = WriteToken::make(notes_file_, use == Use::kOwn ? place : kMaxDisks + place);
   if (!token) return tl::unexpected(token.error());
-  if (use == Use::kLook) return open_disk(loop_, address, route, {.token = *token});
+  if (use == Use::kLook) {
+    // A blank disk that joins gets the others' --sector-size. An NBD server chooses its own.
+    const auto is_wide = [](Disk* disk) { return disk->slot_bytes() > kSectorBytes; };
+    std::vector<Disk*> others = places_->pointers();
+    std::erase_if(others, [](Disk* disk) { return disk->connection() == 0; });
+    const bool widens = !is_nbd(route) && !others.empty() && std::ranges::all_of(others, is_wide);
+    const size_t sector_bytes = widens ? others.front()->slot_bytes() : kSectorBytes;
+    return open_disk(loop_, address, route, {.least_sector_bytes = sector_bytes, .token = *token});
+  }
   if (!places_ && (*token)->has_orphans()) {
     loop_.scheduler().log(LogLevel::kWarning,
                           "a write of the last daemon's is still in the kernel, so disk {} cannot "

@@ -16,6 +16,8 @@ constexpr std::string_view kLease = "tenure: disk replacement";
 constexpr Duration kLookEvery = 3s;
 constexpr Duration kWaitForAnother = 2s;
 constexpr Duration kPatience = 15s;
+// The cluster has no disk to spare meanwhile.
+constexpr Duration kPatienceWithANewDisk = 5min;
 constexpr Duration kLookAtThePlanEvery = 1s;
 // After that, guests may have come to the old array since the operator called it vacated.
 constexpr Duration kLifeOfAWord = 1h;
@@ -121,7 +123,8 @@ Task<> Replacer::keep_watch() {
   // While this is the newest step, and keeps no disk out, there is nothing to finish.
   Step idle;
   const auto may_be_work = [&] { return marks().step != idle || idle.kept_out.any(); };
-  while (!stopped_) {
+  Plan last;
+  for (Time missed_since{}; !stopped_;) {
     co_await disks_.changed().until(may_be_work);
     for (int64_t looks = 0; looks <= rank(); ++looks) co_await scheduler_.sleep(kLookEvery);
     if (leads_ || !scheduler_.defends("hosts-finish-a-replacement")) continue;
@@ -131,12 +134,18 @@ Task<> Replacer::keep_watch() {
       idle = step;
       continue;
     }
-    // A host that cannot reach the new disk leaves the work to one that can.
     const DiskPlaces::Opened fresh = co_await parts_.places.open(plan.place, plan.address);
-    if (!fresh) continue;
-    if (is_under_way(plan) && !co_await RawDisk(scheduler_, **fresh, plan.place).connect())
-      continue;
-    const Chore<> done = co_await alone(0s, finish(**fresh, plan.address));
+    const bool is_missed = is_under_way(plan) &&
+                           !(fresh && co_await RawDisk(scheduler_, **fresh, plan.place).connect());
+    if (std::exchange(last, plan) != plan || !is_missed) missed_since = scheduler_.now();
+    Chore<> done;
+    // A host that cannot reach the new disk leaves the work to one that can, for a while.
+    if (fresh && !is_missed) {
+      done = co_await alone(0s, finish(**fresh, plan.address));
+    } else if (scheduler_.now() > missed_since + kPatienceWithANewDisk && !has_retired(plan) &&
+               scheduler_.defends("a-stranded-plan-is-taken-back")) {
+      done = co_await alone(0s, abandon(plan));
+    }
     if (!done && done.error().kind != Setback::kBusy)
       scheduler_.log(LogLevel::kWarning, "replacing disk {}: {}", plan.place, done.error().reason);
   }
@@ -224,6 +233,14 @@ Task<Chore<>> Replacer::finish(Disk& fresh, std::string address) {
       scheduler_.defends("vacated-is-not-for-ever"))
     plan.vacated = false;
   co_return co_await carry_out(plan, fresh, book, always);
+}
+
+Task<Chore<>> Replacer::abandon(Plan plan) {
+  co_await roster_.read({disks_.layout().marks()}, From::kMajority);
+  if (co_await read_plan() != plan) co_return {};
+  scheduler_.reached("replace: gave up another host's plan");
+  place_ = plan.place;
+  co_return co_await give_up(plan, {Setback::kUnavailable, plan.address + " cannot be reached"});
 }
 
 Task<Chore<>> Replacer::carry_out(Plan plan, Disk& fresh, const AddressBook& book, Wanted wanted) {

@@ -53,6 +53,7 @@ class Replacer {
   Task<Chore<>> begin(Plan plan, Wanted wanted);
   Chore<> check_unlisted(const Disk& fresh, size_t place) const;
   Task<Chore<>> finish(Disk& fresh, std::string address);
+  Task<Chore<>> abandon(Plan plan);
   Task<Chore<>> carry_out(Plan plan, Disk& fresh, const AddressBook& book, Wanted wanted);
   Task<bool> has_the_place(Disk& fresh, size_t place, const AddressBook& book);
   Task<Chore<>> vote_out(Plan plan, Wanted wanted);

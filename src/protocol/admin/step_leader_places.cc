@@ -213,8 +213,11 @@ Chore<> StepLeader::check_way_to(DiskSet side, const Step& joint, DiskSet told) 
                                list_disks(needed)));
   }
   // A disk that leaves may be all that shows some dead holder.
-  if (!is_larger && disks_.blind_since() != kLongAgo)
-    return setback(Setback::kUnavailable, "this host could not compare every disk");
+  if (!is_larger && disks_.blind_since() != kLongAgo) {
+    return setback(Setback::kUnavailable,
+                   "this host could not compare every disk. If one is down, bring it back, repair "
+                   "it or run `tenure disk gone`");
+  }
   return {};
 }
 

@@ -84,6 +84,10 @@ Result<> Leases::check_image_disks(const AcquireRequest& request) const {
   if (is_new && step.leaving && !step.vacated && (named & step.moving).any() &&
       scheduler_.defends("no-image-on-a-leaving-disk"))
     return failure("disk {} is being removed", places_in(named & step.moving).front());
+  // If the change were taken back, no takeover would wait for that array.
+  if (is_new && !step.leaving && (named & step.moving).any() && (disks_.all() & ~named).any() &&
+      scheduler_.defends("no-image-on-a-disk-being-added"))
+    return failure("disk {} is still being added", places_in(named & step.moving).front());
   // An offer's lease is there to be found already, and its guest must be able to run on.
   if (const DiskSet closed = named & step.closed_to_images();
       closed.any() && step.moving.none() && request.presents == 0 &&

@@ -176,6 +176,16 @@ TEST(AfterAChange, HasBegunNoOlderHostCanJoin) {
     EXPECT_TRUE(cluster.step_of(host).is_taken());
 }
 
+// A203.
+TEST(AfterAChange, HasEndedANewDiskTakesLeasesAndNotBefore) {
+  ResizeStage cluster;
+  const Ask on_d{.lease = "vm", .more_disks = 1 << kD};
+  cluster.change_until(kWaiting);
+  EXPECT_THAT(cluster.await(cluster.ask(kLeader, on_d)).reason, HasSubstr("still being added"));
+  ASSERT_EQ(cluster.await_outcome(), "");
+  EXPECT_THAT(cluster.await(cluster.ask(kLeader, on_d)), granted());
+}
+
 bool change_ends(ResizeStage& cluster, Duration limit) {
   const auto is_over = [&](HostNumber host) { return cluster.step_of(host).moving.none(); };
   return cluster.world.run_until(
@@ -231,6 +241,19 @@ TEST(JointStep, ThatNeedsADeadDiskLeavesTheLeaseToTheOperator) {
   ASSERT_TRUE(cluster.declare_gone(kRival, kA));
   EXPECT_TRUE(cluster.all_come_to(kLarge, 2min));
   EXPECT_EQ(cluster.resets(), 0U);
+}
+
+TEST(JointStep, EndsAfterAPowerLossOnceADeadOldDiskIsDeclaredGone) {
+  ResizeStage cluster;
+  cluster.change_until(kJoint);
+  cluster.wait(100ms);
+  power_off(cluster);
+  cluster.kill_disk(kA);
+  ASSERT_TRUE(cluster.start_all());
+  cluster.wait(1min);
+  EXPECT_THAT(cluster.remove_disk(kRival, kA).error(), HasSubstr("`tenure disk gone`"));
+  ASSERT_TRUE(cluster.declare_gone(kRival, kA));
+  EXPECT_TRUE(cluster.all_come_to(kLarge, 2min));
 }
 
 TEST(JointStep, IsEndedByACommandThatThenDoesItsOwnJob) {

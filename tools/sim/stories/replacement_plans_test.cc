@@ -106,12 +106,28 @@ TEST(Plan, CanBeEndedThoughTheOldDiskIsDown) {
 TEST(Plan, DoesNotGoByAnOldWordThatTheArrayIsVacated) {
   Replacing cluster;
   strand_a_plan(cluster, [&] { return cluster.step_of(kLeader).out[kA]; });
-  cluster.wait(1h);
-  ASSERT_THAT(cluster.acquire(kHolder, image_on(kA), 10s), granted());
+  power_off(cluster);
+  cluster.wait(2h);
+  cluster.mislead(kLeader, "disk-0/1");
+  ASSERT_TRUE(cluster.start_all());
+  ASSERT_THAT(cluster.acquire(kHolder, image_on(kA), 1min), granted());
   cluster.world.context().wrong_luns.clear();
   cluster.wait(3min);
   EXPECT_TRUE(cluster.contents(kA).blank());
   EXPECT_EQ(cluster.step_of(kRival).vote(kA), Vote::kVoting);
+}
+
+// A202.
+TEST(Plan, IsTakenBackIfItsHostAndTheNewDiskAreLost) {
+  Replacing cluster;
+  strand_a_plan(cluster, [&] { return cluster.step_of(kLeader).out[kA]; });
+  cluster.wait(5min);
+  EXPECT_EQ(cluster.step_of(kRival).vote(kA), Vote::kVoting);
+  cluster.world.context().wrong_luns.clear();
+  cluster.kill_disk(kB);
+  cluster.wait(3min);
+  EXPECT_TRUE(cluster.contents(kA).blank());
+  EXPECT_EQ(cluster.resets(), 0U);
 }
 
 // K716.
