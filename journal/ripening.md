@@ -94,4 +94,4 @@ Three more single rollbacks gave two holders: [F200](bugs/F200.md), [F900](bugs/
 | Any ID with a verdict may have been granted something. | A claim that lost in a crowded start has one too, and nobody drains for it. Each host's first grant then took 2 s. |
 | A start's gap is old enough for dates to settle it. | A host's clock often leaps just after a fleet starts, and no date from before a leap counted. A later death then looked like one in that gap, in three seeds. Dates after the leap now count. |
 
-The model has the start, but not the peer's word, or how far such a gap reaches back.
+The model has the start, but not the peer's word. [Holders that a rollback hides](hidden-holders.md) goes on from here.

@@ -22,7 +22,7 @@ The wait outlasts a reconnection and a restart of the daemon. At first it did no
 
 To wait so after every such start would be simpler. But the first grant after a clean stop, with an array down, would then always take about 99 s.
 
-The rule does not cover a joiner that had every disk when it joined, or while H did, and loses one within the fence time. The model of ripening has no joiners.
+The rule did not cover a joiner that had every disk at first. That was [K702](K702.md).
 
 ## Cost
 

@@ -25,4 +25,4 @@ That alone made a host that reboots with a path down wait for its own predecesso
 A host that lacks a disk takes up to 6 s for its first grant after a start. If another fell silent while no peer was watching, as in a power loss, it waits for that host's verdict. In a fleet of over 256 it waits for any silent host's.
 With a cache, a host that has just joined may not know that the fleet is large, and then takes its own check-ins. That was not measured at full size.
 
-A host that died over 76 s before the gap's end is not drained for. That matters only if its claim was erased, and its image's array has not drained since.
+A host that died over 76 s before the gap's end was not drained for. That was [K703](K703.md), whose fix took the limit away.

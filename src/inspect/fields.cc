@@ -63,7 +63,7 @@ Json header(SectorView sector, SectorNo address) {
 
 Json notice(const Notice& notice) {
   const auto& [retired, drained, claimed, highest, named, round, stranded, laggard,
-               names_every_host] = notice;
+               names_every_host, saw_every_grant] = notice;
   return {{"retired", retired},
           {"drained", places_in(drained)},
           {"claimed", claimed},
@@ -72,7 +72,8 @@ Json notice(const Notice& notice) {
           {"round", round},
           {"stranded", stranded.salt},
           {"laggard", laggard},
-          {"names_every_host", names_every_host}};
+          {"names_every_host", names_every_host},
+          {"saw_every_grant", saw_every_grant}};
 }
 
 Json setting(const TimerSetting& setting) {

@@ -67,6 +67,8 @@ struct AcquireRequest {
   bool is_alias = false;
   // What such a request reserves passes only to another that is invited.
   bool is_invited = false;
+  // A repair's own. Hosts that need the new disk are reset if it is late, so it does not ripen.
+  bool is_for_a_repair = false;
   uint32_t power_cuts = 0;  // For a rescue: as in LostLease.
   // Its generation must be above those of the images that its caller has just won. So a reserved
   // grant gets a new one as it passes to this request. The rescuer goes on using the old.

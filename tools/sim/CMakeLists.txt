@@ -4,7 +4,7 @@ add_library(sim STATIC
   world/context.cc world/daemon.cc world/endurance.cc world/faults.cc world/fence.cc world/image_writer.cc
   world/luns.cc world/process.cc world/runtime.cc world/storage.cc world/timeline.cc world/traps.cc world/world.cc
   seed/ambush.cc
-  seed/caretaker.cc seed/contents.cc seed/drills.cc seed/hazards.cc seed/load.cc seed/minority.cc seed/nemesis.cc
+  seed/caretaker.cc seed/contents.cc seed/drills.cc seed/hazards.cc seed/hazards_of_the_hidden.cc seed/load.cc seed/minority.cc seed/nemesis.cc
   seed/plan.cc seed/rare_strikes.cc seed/recovery.cc seed/seed.cc seed/sickness.cc seed/strikes.cc seed/sweep.cc
   seed/handover_recovery.cc seed/lost_histories.cc seed/moves.cc seed/overhaul.cc seed/retiming.cc
   seed/voting.cc seed/resizing.cc

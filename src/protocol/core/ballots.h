@@ -48,6 +48,7 @@ class Ballots {
   void show_as_won(Bid& bid);
   Task<std::optional<Outcome>> win_or_yield(Bid& bid);
   bool must_look_again(Bid& bid);
+  std::optional<Outcome> undrained(const Bid& bid);
   Outcome await_drain(Bid& bid, Outcome undrained);
 
   Task<std::optional<Outcome>> list_suspects(Bid& bid);
@@ -69,7 +70,8 @@ class Ballots {
   DrainDuties duties_{disks_, roster_, areas_};
   Rivals rivals_;
   OfferCheck offer_check_;
-  Ripening ripening_{disks_, roster_, member_};
+  Doubts doubts_{disks_, roster_};
+  Ripening ripening_{disks_, roster_, member_, doubts_};
   Rounds rounds_;
 };
 

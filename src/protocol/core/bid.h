@@ -10,9 +10,6 @@
 
 namespace tenure {
 
-// Whoever repairs a disk, or declares one gone, holds this.
-inline constexpr std::string_view kRepairLease = "tenure: disk repair";
-
 // How one attempt at a lease ended.
 struct Outcome {
   enum class Kind {
@@ -93,6 +90,7 @@ struct Bid {
         value(request.value),
         user(request.takes_back ? 0 : request.user),
         overtakes(request.overtakes),
+        is_for_a_repair(request.is_for_a_repair),
         pid(request.pid),
         ticket(ticket) {}
 
@@ -118,6 +116,7 @@ struct Bid {
   const std::string value;
   const uint32_t user;
   const bool overtakes;
+  const bool is_for_a_repair;
   const uint32_t pid;
   const Generation ticket;
 

@@ -145,16 +145,27 @@ Task<> Joiner::await_first_survey() {
 //                                                          joins, and has nobody to wait for
 //
 // But such a *pioneer* says in the marks that it has joined, and its first claim must then ripen.
-// So R sees it, if its looks are closer together than the time to ripen.
+// So R sees it, if its looks are closer together than the time to ripen. It looks even while it has
+// every disk, as it may lose B later.
+//
+// A host that joins on a peer's word leaves no such mark. That peer would catch the rollback, or
+// fall silent and be waited for, unless it has left.
 Task<> Joiner::keep_looking_for_a_pioneer() {
   const Marks& marks = roster_.board().marks();
   first_look_ = looked_ = scheduler_.now();
   for (uint64_t pioneer = marks.pioneer;;) {
+    const std::vector<HostId> peers = roster_.live_ids();
     co_await scheduler_.sleep(disks_.timers().renew);
     const Time began = scheduler_.now();
-    if (lacks_a_disk() && !any_runs()) co_await roster_.read({disks_.layout().marks()}, From::kAll);
+    const bool looks = lacks_a_disk() || scheduler_.defends("a-joiner-with-every-disk-looks");
+    if (looks && !disks_.has_only_one() && !any_runs())
+      co_await roster_.read({disks_.layout().marks()}, From::kAll);
     note_a_look(began);
-    if (std::exchange(pioneer, marks.pioneer) != pioneer) saw_a_pioneer_ = scheduler_.now();
+    const bool one_has_left =
+        std::ranges::any_of(peers, [this](HostId id) { return roster_.record(id).left; }) &&
+        scheduler_.defends("a-leaver-may-have-let-a-host-in");
+    if (std::exchange(pioneer, marks.pioneer) != pioneer || one_has_left)
+      saw_a_pioneer_ = scheduler_.now();
   }
 }
 
@@ -512,8 +523,11 @@ Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time arme
     if (roster_.newest_epoch(id) > epoch) co_return nullptr;
   }
   note_a_look(looked_);
-  if (lacks_a_disk())
-    member->note_missed_hosts({first_look_, std::max(missed_a_look_, unseen_pioneer)});
+  if (!disks_.has_only_one() &&
+      (lacks_a_disk() || scheduler_.defends("a-joiner-with-every-disk-looks"))) {
+    member->note_missed_hosts(
+        {first_look_, std::max(missed_a_look_, unseen_pioneer), disks_.all()});
+  }
   co_return member;
 }
 

@@ -88,7 +88,9 @@ class Membership {
   struct MissedHosts {
     Time since = kLongAgo;
     Time until = kLongAgo;
+    DiskSet undrained;
   };
+  void forget_missed_hosts_on(DiskSet disks) { missed_hosts_.undrained &= ~disks; }
   void note_missed_hosts(MissedHosts missed) { missed_hosts_ = missed; }
   const MissedHosts& missed_hosts() const { return missed_hosts_; }
   // Returns at the expiry, or on reading its own verdict.

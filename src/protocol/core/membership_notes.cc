@@ -84,7 +84,8 @@ void Membership::note_progress() {
                  publisher_.holds_back_pages(), boot_);
   notebook_->put(Kind::kPulses, "", pulses_.progress(), saved(), disks_.disowned(), disowned_,
                  disks_.deserted() & ~disks_.disowned(), roster_.divergence().split_by(),
-                 testimony_.note(), pulses_.pasts(), missed_hosts_);
+                 testimony_.note(), pulses_.pasts(), missed_hosts_.since, missed_hosts_.until,
+                 missed_hosts_.undrained);
   notebook_->put(Kind::kSpans, "", span_, disks_.setting(), span_choice_.equipment().shortest_reset,
                  hastened_, roster_.is_enrolled(), roster_.is_on_probation(), roster_.size(),
                  note_filler(), won_, obeys_, last_ordered_, span_choice_.slow_spell(), paused_,
@@ -161,7 +162,8 @@ void Membership::resume(Notebook& notebook) {
   Generation split_by = 0;
   Testimony::Note testimony;
   notebook.inherited(Kind::kPulses)[""].get(pulses, saved_before_, disowned, disowned_, deserted,
-                                            split_by, testimony, pasts, missed_hosts_);
+                                            split_by, testimony, pasts, missed_hosts_.since,
+                                            missed_hosts_.until, missed_hosts_.undrained);
   testimony_.resume(testimony);
   // Peers go by its last pulse, which may say that it renews only on the other disks.
   roster_.divergence().resume(disowned, id_);

@@ -1,6 +1,7 @@
 #include "protocol/core/ripening.h"
 
 #include "protocol/roster/rings.h"
+#include "protocol/roster/witnesses.h"
 #include "protocol/trust/census.h"
 #include "protocol/trust/laggards.h"
 #include "protocol/trust/rises.h"
@@ -16,6 +17,7 @@ constexpr int kMostRoundsInAnOverload = 8;
 // Pulses take turns in the first two slots. The rest of a ring is read only for the last few hosts.
 constexpr size_t kMostWholeRings = 16;
 constexpr Duration kMostSkew = 2s;
+constexpr Duration kTurnToDrain = 50ms;  // For each host.
 constexpr size_t kMostWitnesses = 4;
 // More would crowd a narrow array, if each took its own check-ins as a disk went.
 constexpr size_t kMostThatCheckAtOnce = 16;
@@ -29,8 +31,9 @@ LossWatch::Gaps together(std::span<const LossWatch::Gaps> each) {
 
 }  // namespace
 
-Ripening::Ripening(Disks& disks, Roster& roster, const Membership& member)
-    : disks_(disks), roster_(roster), member_(member) {
+Ripening::Ripening(Disks& disks, Roster& roster, Membership& member, Doubts& doubts)
+    : disks_(disks), roster_(roster), member_(member), doubts_(doubts) {
+  if (member.missed_hosts().until != kLongAgo) reads_.spawn(drain_for_missed_hosts());
   reads_.spawn(keep_ahead_of_leave());
 }
 
@@ -131,13 +134,14 @@ bool Ripening::begin_round(Bid& bid) {
 // - One whose rounds have together used enough disks to share two with any majority.
 // - A repair's. It guards no image, and hosts that need the new disk are reset if it is late.
 bool Ripening::is_needed(const Bid& bid) {
-  return bid.joins == 0 && bid.lease != kRepairLease &&
+  return bid.joins == 0 && !bid.is_for_a_repair &&
          (!shares_two_with_all(bid.ripeness.used) || is_draining(bid)) &&
          scheduler_.defends("claims-ripen");
 }
 
+// A check that can pass is part of ripening, so that a request with no wait sees it through.
 bool Ripening::is_draining(const Bid& bid) {
-  return (drain_for_the_silent(bid) & disks_.taking_writes()).any();
+  return (doubts_.drain(bid) & disks_.taking_writes()).any();
 }
 
 bool Ripening::is_ripe(const Bid& bid) {
@@ -208,12 +212,9 @@ bool Ripening::is_old_and_sure(Bid& bid) {
   return has_looked && is_watched(ripeness.used, ripeness.looked) && is_old && !is_draining(bid);
 }
 
-// For a time whose start is unknown. A host that fell silent before it has been reset, though a
-// rollback hid its last renewals, and its disks have had time to drain.
+// For a time whose start is unknown.
 LossWatch::Gaps Ripening::gap_until(Time end) const {
-  if (end == kLongAgo) return {};
-  const bool looks_back = scheduler_.defends("a-silent-host-may-predate-a-gap");
-  return {end - (looks_back ? 2 * disks_.time_to_settle() : 0s), end};
+  return {scheduler_.defends("a-silent-host-may-predate-a-gap") ? kLongAgo : end, end};
 }
 
 // A peer that was watching the disk as this host's pulses began there answers for some time before.
@@ -265,26 +266,42 @@ Task<> Ripening::hear_witnesses(DiskSet used) {
 
 // A host that joined unseen while this one waited to join may have left no trace, and so cannot
 // check in. Only a peer that was watching all that time would have caught its loss.
+bool Ripening::may_have_missed_a_host(DiskSet used) const {
+  return member_.missed_hosts().until > checked_until_ &&
+         scheduler_.defends("a-missed-host-is-outwaited") &&
+         std::ranges::any_of(places_in(used), [&](size_t place) {
+           return unwatched_until(place) > member_.missed_hosts().since;
+         });
+}
+
+Time Ripening::missed_hosts_reset_by() const {
+  return member_.missed_hosts().until + disks_.longest_span().fence_with_drift();
+}
+
 Task<> Ripening::outwait_missed_hosts(DiskSet used) {
-  const Time missed = member_.missed_hosts().until;
-  if (missed <= checked_until_ || !scheduler_.defends("a-missed-host-is-outwaited")) co_return;
-  // An earlier daemon's doubt is forgotten when any other gap's would be.
-  if (member_.resumed() && missed < gap_until(joined_).began) co_return;
-  const auto is_unwatched = [&] {
-    return std::ranges::any_of(places_in(used), [&](size_t place) {
-      return unwatched_until(place) > member_.missed_hosts().since;
-    });
-  };
-  const Time reset_by = missed + disks_.longest_span().fence_with_drift();
-  while (is_unwatched() && scheduler_.now() < reset_by) {
+  const Time reset_by = missed_hosts_reset_by();
+  while (may_have_missed_a_host(used) && scheduler_.now() < reset_by) {
     co_await scheduler_.sleep_until(std::min(scheduler_.now() + kReadPulsesEvery / 2, reset_by));
     if (expects_a_witness(used)) co_await hear_witnesses(used);
   }
-  if (!is_unwatched()) co_return;
+  const DiskSet owed = member_.missed_hosts().undrained & ~disks_.checked_since(reset_by);
+  member_.forget_missed_hosts_on(owed);
+  if (owed.none() || !may_have_missed_a_host(used)) co_return;
   scheduler_.reached("ripening: outwaited a host that it may have missed");
   const HiddenRecords::LostClaims lost = roster_.hidden().lost_claims();
-  roster_.hidden().set_lost_claims({std::max(lost.ended_by, reset_by), lost.undrained | used});
+  roster_.hidden().set_lost_claims({std::max(lost.ended_by, reset_by), lost.undrained | owed});
   roster_.hidden().drain_for_the_unseen();
+}
+
+// It may be weeks until a claim has to ripen, and the disk that is missing then can pass no check.
+Task<> Ripening::drain_for_missed_hosts() {
+  const Time reset_by = missed_hosts_reset_by();
+  const Duration turn = scheduler_.random_up_to(kTurnToDrain * roster_.live_ids().size());
+  co_await scheduler_.sleep_until(reset_by + turn);
+  while (disks_.drain_since(reset_by, member_.missed_hosts().undrained).any()) {
+    co_await scheduler_.sleep(disks_.timers().drain);
+    member_.forget_missed_hosts_on(disks_.checked_since(reset_by));
+  }
 }
 
 // The time before this host's first pulse on a disk is a gap too. And a peer with leave to pass
@@ -327,33 +344,9 @@ Task<> Ripening::check(Bid::Ripeness ripeness) {
   if (!is_done || clock.leapt_to() != leapt_to)
     co_await await_check_ins(ripeness, {gaps.began, covered});
   co_await outwait_missed_hosts(ripeness.used);
-  co_await note_silent_hosts(ripeness, covered);
   checked_until_ = covered;
   is_checking_ = false;
   checked_.notify();
-}
-
-// Starts the checks that the bid needs for hosts that never checked in, and returns those disks.
-// No leave spares them, nor the disk's return.
-DiskSet Ripening::drain_for_the_silent(const Bid& bid) {
-  if (bid.joins != 0 || !scheduler_.defends("a-hidden-holder-is-drained") ||
-      !scheduler_.defends("claims-ripen"))
-    return {};
-  DiskSet owed;
-  for (auto& [id, disks] : silent_.undrained) owed |= disks &= ~roster_.drained(id);
-  return disks_.drain_since(silent_.reset_by, bid.drains() & owed);
-}
-
-// A check that can pass is part of ripening, so that a request with no wait sees it through.
-std::optional<Outcome> Ripening::undrained(const Bid& bid) {
-  const DiskSet undrained = drain_for_the_silent(bid);
-  const DiskSet can_pass = bid.ripeness.is_ripe ? DiskSet() : disks_.taking_writes();
-  if ((undrained & ~can_pass).none()) return std::nullopt;
-  return Outcome{.kind = Outcome::Kind::kUndrained,
-                 .undrained = undrained,
-                 .checks_since = silent_.reset_by,
-                 .unmapped = true,
-                 .blind = true};
 }
 
 // Each host's clock follows the others', so one that is far ahead shows as a leap. Only a date
@@ -428,45 +421,6 @@ Task<> Ripening::await_check_ins(Bid::Ripeness ripeness, LossWatch::Gaps gaps) {
     for (const HostId id : awaited) {
       if (!may_be_hidden(id, last_pulse_of(id), ripeness, gaps.ended)) spared.insert(id);
     }
-  }
-}
-
-// A dead host that fell silent around those gaps may have been granted any lease, and had its claim
-// erased. So the disks that it was using must drain for it.
-Task<> Ripening::note_silent_hosts(Bid::Ripeness ripeness, Time end) {
-  const Time began = std::max(checked_until_, together(unchecked_gaps(ripeness)).began);
-  std::vector<HostId> dead = roster_.ids();
-  std::erase_if(dead, [&](HostId id) {
-    return roster_.board().retired_at(id) <= began ||
-           (!roster_.in_use(id) && roster_.record(id).left);
-  });
-  if (dead.empty()) co_return;
-  Ranges ranges;
-  add_records(add_rings(ranges, disks_.layout(), dead), disks_.layout(), dead);
-  co_await roster_.read(std::move(ranges), From::kMajority);
-  const auto fell_silent = [&](HostId id) {
-    // It never joined, and no peer drains for it.
-    if (!roster_.in_use(id) && roster_.is_only_a_lost_claim(id)) return false;
-    const Time last_pulse = roster_.board().retired_at(id) - disks_.claim_span().fence;
-    if (!roster_.in_use(id))
-      return may_be_hidden(id, std::min(last_pulse, last_pulse_of(id)), ripeness, end);
-    return last_pulse + time_to_ripen() >= together(unchecked_gaps(ripeness)).began;
-  };
-  const auto disks_of = [&](HostId id) {
-    return ripeness.used | roster_.pulse(id).reach.value_or(Pulse::Reach()).answering;
-  };
-  const auto holds_up = [&](HostId id) {
-    return (disks_of(id) & ~roster_.drained(id)).any() && fell_silent(id);
-  };
-  while (expects_a_witness(ripeness.used) && std::ranges::any_of(dead, holds_up)) {
-    co_await scheduler_.sleep(kReadPulsesEvery / 2);
-    co_await hear_witnesses(ripeness.used);
-  }
-  for (const HostId id : dead) {
-    if (!fell_silent(id)) continue;
-    scheduler_.reached("ripening: a host fell silent in a gap");
-    silent_.reset_by = std::max(silent_.reset_by, roster_.board().retired_at(id));
-    silent_.undrained[id] = disks_of(id);
   }
 }
 

@@ -1,9 +1,8 @@
 #pragma once
 
-#include <map>
 #include <vector>
 
-#include "protocol/core/bid.h"
+#include "protocol/core/doubts.h"
 #include "protocol/core/membership.h"
 
 namespace tenure {
@@ -23,13 +22,13 @@ namespace tenure {
 // claim ripens too, which gives it the time for that.
 //
 // If R's pulses had a gap, it cannot tell. It then waits until each host has *checked in*, with new
-// pulses and the record that they name, or must have been reset.
+// pulses and the record that they name, or has its verdict. Doubts takes over from there.
 //
 // No claim need ripen under leave to pass over the other disks, as then every host uses the same
 // majority. So a disk that is lost to all costs only the seconds until that leave is itself ripe.
 class Ripening {
  public:
-  Ripening(Disks& disks, Roster& roster, const Membership& member);
+  Ripening(Disks& disks, Roster& roster, Membership& member, Doubts& doubts);
 
   // The disks that a round which begins now may go without, and yet count as used.
   DiskSet excused() const;
@@ -39,8 +38,6 @@ class Ripening {
   // For a bid that has won.
   bool is_needed(const Bid& bid);
   bool is_ripe(const Bid& bid);
-  // The drain that it must wait for, as a host that never checked in may have held the lease.
-  std::optional<Outcome> undrained(const Bid& bid);
 
   // Whether another round could make the bid ripe. It starts whatever that needs.
   bool is_due(Bid& bid);
@@ -50,11 +47,6 @@ class Ripening {
   bool awaits_check_ins() const { return is_checking_; }
 
  private:
-  struct Silent {
-    Time reset_by = kLongAgo;
-    std::map<HostId, DiskSet> undrained;  // Of the disks that each was using.
-  };
-
   // A peer noticed no long rollback in that time, and had no gap.
   struct Witnessed {
     Time since = kNever;
@@ -63,7 +55,6 @@ class Ripening {
 
   Duration time_to_ripen() const;
   bool shares_two_with_all(DiskSet used);
-  DiskSet drain_for_the_silent(const Bid& bid);
   bool tries_every_disk(const Bid& bid) const;
   bool is_draining(const Bid& bid);
   bool has_read_the_marks(Bid::Ripeness& ripeness);
@@ -76,7 +67,10 @@ class Ripening {
   void note_witness(HostId id, DiskSet used);
   bool expects_a_witness(DiskSet used) const;
   Task<> hear_witnesses(DiskSet used);
+  bool may_have_missed_a_host(DiskSet used) const;
+  Time missed_hosts_reset_by() const;
   Task<> outwait_missed_hosts(DiskSet used);
+  Task<> drain_for_missed_hosts();
   std::vector<LossWatch::Gaps> unchecked_gaps(const Bid::Ripeness& ripeness) const;
   Task<> keep_ahead_of_leave();
   bool start_any_check(const Bid::Ripeness& ripeness);
@@ -85,16 +79,15 @@ class Ripening {
   Time last_pulse_of(HostId id) const;
   bool may_be_hidden(HostId id, Time last_pulse, const Bid::Ripeness& ripeness, Time end) const;
   Task<> await_check_ins(Bid::Ripeness ripeness, LossWatch::Gaps gaps);
-  Task<> note_silent_hosts(Bid::Ripeness ripeness, Time end);
 
   Disks& disks_;
   Roster& roster_;
-  const Membership& member_;
+  Membership& member_;
+  Doubts& doubts_;
   Scheduler& scheduler_ = disks_.scheduler();
   const Time joined_ = scheduler_.now();  // Or resumed.
   // A claim that a rollback erased before this has been written again, or its host has been reset.
   Time checked_until_ = kLongAgo;
-  Silent silent_;  // Those that never checked in.
   std::array<Witnessed, kMaxDisks> witnessed_;
   bool is_checking_ = false;
   struct {

@@ -391,10 +391,11 @@ Task<> Disks::let_go_of_writes(Range spared) {
   // Healthy writes end by themselves, which spares the next writer a drain check.
   const Time patience = scheduler_.now() + kWritePatience;
   bool aborted = false;
-  const auto is_awaited = [&](size_t d) {
-    return aborted ? links_[d].is_writing(spared) : links_[d].is_writing();
+  // A disk that has left the cluster may still have one.
+  const auto is_awaited = [&](const Link& link) {
+    return aborted ? link.is_writing(spared) : link.is_writing();
   };
-  while (where(is_awaited).any()) {
+  while (std::ranges::any_of(links_, is_awaited)) {
     for (Link& link : links_) {
       link.drop_queued_writes();
       if (!link.is_writing() || scheduler_.now() < patience) continue;

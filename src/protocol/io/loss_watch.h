@@ -43,7 +43,10 @@ class LossWatch {
   }
   void resume(const Past& past) { past_ = past; }
   void note_intact(Time sent, Time acknowledged, Time read, const Disks& disks) {
-    if (acknowledged > until_) gaps_ = with_gap(acknowledged, disks);
+    if (acknowledged > until_) {
+      const Gaps earlier = std::exchange(gaps_, with_gap(acknowledged, disks));
+      if (earlier.began != gaps_.began) older_gaps_ended_ = earlier.ended;
+    }
     until_ = std::max(until_, std::min(read, sent + time_to_ripen(disks.timers())));
     last_sent_ = std::max(last_sent_, sent);
   }
@@ -72,6 +75,14 @@ class LossWatch {
     const Gaps recent = gaps(now, disks);
     return std::max(past_.unsure, recent.began < time ? recent.ended : kLongAgo);
   }
+  // Whether one that came after `time`, and went back to about then, can have gone unnoticed.
+  bool has_a_gap_at(Time time, Time now, const Disks& disks) const {
+    const auto spans = [&](const Gaps& some) {
+      return some.began < time + time_to_ripen(disks.timers()) && some.ended >= time;
+    };
+    return std::max(past_.unsure, older_gaps_ended_) >= time || spans(gaps_) ||
+           spans(gaps(now, disks));
+  }
 
  private:
   // Each host has renewed or been reset since a gap that is a fence time old.
@@ -85,6 +96,7 @@ class LossWatch {
   Time until_ = kLongAgo;
   Time last_sent_ = kLongAgo;  // Of the pulses that were read back.
   Gaps gaps_;
+  Time older_gaps_ended_ = kLongAgo;
 };
 
 }  // namespace tenure

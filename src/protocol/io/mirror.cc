@@ -10,6 +10,7 @@ namespace {
 
 constexpr Duration kRetryAfter = 200ms;
 constexpr Duration kLinger = 1ms;
+constexpr Duration kBehindAfter = 500ms;
 
 bool is_page(const Layout& layout, const Extent& extent) {
   return layout.pages().contains(extent.first);
@@ -29,6 +30,7 @@ Extent join(std::span<const Extent> extents, Range range) {
 }  // namespace
 
 Mirror::Mirror(Disks& disks, Source source) : disks_(disks), source_(std::move(source)) {
+  current_until_.fill(disks.scheduler().now());
   disks.for_each_link(tasks_, [this](size_t place) {
     tasks_.spawn(keep_up(place));
     tasks_.spawn(keep_checking(place));
@@ -84,6 +86,20 @@ bool Mirror::has(size_t place, Version version) const {
 DiskSet Mirror::holders(Version version) const {
   return disks_.where(
       [&](size_t d) { return has(d, version) && disks_[d].admitted() && !disks_[d].disowned(); });
+}
+
+DiskSet Mirror::behind() const {
+  const Time now = disks_.scheduler().now();
+  return disks_.in_use() & disks_.where([&](size_t d) {
+    return !has(d, composed_) && current_until_[d] + kBehindAfter + 2 * disks_[d].latency() < now;
+  });
+}
+
+void Mirror::compose() {
+  for (size_t place = 0; place < disks_.size(); ++place) {
+    if (has(place, composed_)) current_until_[place] = disks_.scheduler().now();
+  }
+  extents_ = source_.compose(composed_ = wanted_);
 }
 
 Task<bool> Mirror::await_majority(Version version, Time deadline) {
@@ -184,8 +200,8 @@ Task<> Mirror::keep_up(size_t place) {
       const auto admit = [&]() -> Task<> { co_await link.queue().admit(asked); };
       if (!co_await unless(pushes_, [&] { return lane(place) != asked; }, admit())) continue;
       if (returned() || !due()) continue;
-      if (composed_ < wanted_) extents_ = source_.compose(composed_ = wanted_);
-      Copy copy{.version = composed_, .extents = extents_};
+      if (composed_ < wanted_) compose();
+      Copy copy{.version = composed_, .extents = extents_, .newest_at = disks_.scheduler().now()};
       if (co_await deliver(place, copy, Link::Contents::kNew)) continue;
       failed = std::move(copy);
       failed_after = link.requests_sent();
@@ -247,6 +263,7 @@ Task<bool> Mirror::deliver(size_t place, Copy copy, Link::Contents contents) {
   if (mends) damaged_.reset(place);
   progress_.acknowledged[place] = copy.version;
   progress_.acknowledged_by[place] = link.label().copy;
+  current_until_[place] = copy.newest_at;
   copies_[place] = std::move(copy);
   awaited_since_[place].reset();
   note_saved();

@@ -73,6 +73,9 @@ class Mirror {
 
   // The disks that have acknowledged the version, or a later one.
   DiskSet holders(Version version) const;
+  // Those that have lacked a version for longer than a write takes, whatever the reason. A ballot
+  // can go without a disk only if that lacks its claim, so the pulses name these: see Laggards.
+  DiskSet behind() const;
   // Returns whether a majority acknowledged the version before the deadline.
   Task<bool> await_majority(Version version, Time deadline = kNever);
   // These return whether that disk has been sent the version, or has acknowledged it, in that
@@ -91,9 +94,11 @@ class Mirror {
     Version version = 0;
     uint64_t session = 0;
     std::vector<Extent> extents{Extent()};
+    Time newest_at = kLongAgo;  // No later version had been composed by then.
   };
 
   bool has(size_t place, Version version) const;
+  void compose();
   bool can_deliver(size_t place, uint64_t session) const;
   Task<> write_what_is_owed();
   bool may_write(size_t place) const;
@@ -128,6 +133,8 @@ class Mirror {
   std::array<size_t, kMaxDisks> checks_{};
   // When a ballot first waited for each disk, since it last acknowledged a version.
   std::array<std::optional<Time>, kMaxDisks> awaited_since_;
+  // No version that a disk lacks was composed before this, unless its connection has broken.
+  std::array<Time, kMaxDisks> current_until_;
   Progress progress_;
   Tasks tasks_;
 };

@@ -13,6 +13,7 @@ static_assert(Layout::kNoticesPerPage * (4 + 1 + 4 + 8 + 4 + 4) + 4 <= kPayloadB
 // These share a byte with the drained disks.
 constexpr uint8_t kLaggard = 0x80;
 constexpr uint8_t kNamesEveryHost = 0x40;
+constexpr uint8_t kSawEveryGrant = 0x20;
 
 bool Notice::has_verdict_on(const Record& record) const {
   const Incarnation host = record.stamp.incarnation();
@@ -26,7 +27,8 @@ Notice Notice::next_verdict(Epoch epoch) const {
   return {.retired = retired,
           .named = named,
           .round = static_cast<uint8_t>(round + 1),
-          .names_every_host = names_every_host};
+          .names_every_host = names_every_host,
+          .saw_every_grant = saw_every_grant};
 }
 
 bool Notice::has_the_verdict_of(const Notice& earlier) const {
@@ -43,6 +45,8 @@ void Notice::merge(const Notice& other) {
   laggard = laggard || other.laggard;
   names_every_host = (has_the_verdict_of(own) && own.names_every_host) ||
                      (has_the_verdict_of(other) && other.names_every_host);
+  saw_every_grant = (has_the_verdict_of(own) && own.saw_every_grant) ||
+                    (has_the_verdict_of(other) && other.saw_every_grant);
   if (!has_the_verdict_of(own)) drained.reset();
   if (has_the_verdict_of(other)) drained |= other.drained;
 }
@@ -153,7 +157,8 @@ void encode_notices(const NoticePage& page, ExtentBuilder& out) {
   for (const Notice& notice : page) {
     out.put(notice.retired)
         .put<uint8_t>(notice.drained.to_ulong() | (notice.laggard ? kLaggard : 0) |
-                      (notice.names_every_host ? kNamesEveryHost : 0));
+                      (notice.names_every_host ? kNamesEveryHost : 0) |
+                      (notice.saw_every_grant ? kSawEveryGrant : 0));
     out.put(notice.claimed).put(notice.highest);
     out.put(notice.named << 8 | notice.round)
         .put(notice.stranded.salt << 8 | notice.stranded.count);
@@ -168,6 +173,7 @@ static NoticePage read_notices(FieldReader& fields) {
     notice = {retired, bits, fields.get<Epoch>(), fields.get<Generation>()};
     notice.laggard = (bits & kLaggard) != 0;
     notice.names_every_host = (bits & kNamesEveryHost) != 0;
+    notice.saw_every_grant = (bits & kSawEveryGrant) != 0;
     const auto verdict = fields.get<uint32_t>();
     notice.named = verdict >> 8;
     notice.round = static_cast<uint8_t>(verdict);

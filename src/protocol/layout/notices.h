@@ -36,6 +36,9 @@ struct Notice {
   bool laggard = false;
   // Release 0.4 names only a blind holder, and clears this whenever it writes the notice.
   bool names_every_host = false;
+  // No rollback hid a grant of that host's from its judge, so `highest` is that of its last record.
+  // The same goes for each earlier holder that some disk had not drained for. See Doubts.
+  bool saw_every_grant = false;
 
   // A host that compared every disk knew of each earlier verdict, so any later one is on it too.
   bool has_verdict_on(Incarnation host) const {

@@ -40,7 +40,7 @@ Task<> BallotPacer::await_disks(const Bid& bid) {
     const DiskSet slow =
         disks_.where([&](size_t d) { return disks_[d].delay() > kSlowerThanLeave; });
     const DiskSet sick = slow | ~(disks_.keeping_up() & disks_.taking_writes());
-    return !bid.urgent && bid.lease != kRepairLease && (disks_.soon_passed_over() & sick).any() &&
+    return !bid.urgent && !bid.is_for_a_repair && (disks_.soon_passed_over() & sick).any() &&
            scheduler_.defends("a-claim-awaits-ripe-leave");
   };
   while (!can_write() || !voting_.can_vote() || awaits_leave() ||

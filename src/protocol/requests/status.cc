@@ -1,5 +1,6 @@
 #include "protocol/requests/status.h"
 
+#include "protocol/core/doubts.h"
 #include "protocol/core/drain_wording.h"
 #include "protocol/io/knock.h"
 #include "protocol/requests/directory.h"
@@ -25,10 +26,13 @@ Task<> hurry_if_alone(Disks& disks, const Roster& roster) {
   co_await disks.in_a_hurry(disks.changed().until(must_give_way));
 }
 
-// No record shows a holder, but a grant here would still wait: see DrainDuties::undrained.
+// No record shows a holder, but a grant here would still wait: see DrainDuties::undrained and
+// Doubts.
 void note_unseen_holders(Disks& disks, Roster& roster, LeaseStatus& lease) {
   if (lease.state != LeaseStatus::State::kFree) return;
   lease.undrained = roster.drain_for_the_unknown(LeaseKey::of(lease.lease), disks.all());
+  for (const HostId id : hosts_in_doubt(disks, roster, disks.answering()))
+    lease.undrained |= disks.all() & ~roster.drained(id);
   if (lease.undrained.none()) return;
   lease.state = LeaseStatus::State::kDraining;
   lease.waits_for = fmt::format(

@@ -33,6 +33,11 @@ bool Board::learn(HostId id, const Notice& notice) {
   highest_ = std::max(highest_, known.highest);
   if (known == before) return false;
   if (known.laggard && id <= disks_.layout().host_ids) laggards_.insert(id);
+  if (known.retired != 0 && !known.saw_every_grant) {
+    doubted_.insert(id);
+  } else {
+    doubted_.erase(id);
+  }
   on_news_(id);
   return true;
 }

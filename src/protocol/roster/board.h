@@ -56,6 +56,8 @@ class Board {
   // The IDs whose notices say `laggard`, and a number that rises with each, and with its verdicts.
   const std::set<HostId>& laggards() const { return laggards_; }
   uint32_t tally_of_laggards() const;
+  // The IDs whose verdicts do not say Notice::saw_every_grant.
+  const std::set<HostId>& doubted() const { return doubted_; }
 
   // Gates are written and mended like notices. That opens the earlier ones too.
   void open_gate(uint32_t gate);
@@ -102,6 +104,7 @@ class Board {
   bool armed_ = false;
   Generation highest_ = 0;
   std::set<HostId> laggards_;
+  std::set<HostId> doubted_;
   DiskSet due_;
   Signal heard_a_step_{disks_.scheduler()};
   Signal posted_{disks_.scheduler()};

@@ -40,6 +40,8 @@ class HiddenRecords {
   // Call it whenever the ID's record or notice changes.
   void review(HostId id);
 
+  // The IDs whose records, as last read, are older than one that their notices tell of.
+  const std::set<HostId>& behind_the_board() const { return behind_; }
   bool contains(HostId id) const;
   std::vector<HostId> ids() const;
   // The highest generation that such a host may have written.
@@ -59,8 +61,8 @@ class HiddenRecords {
   Time audited_ = kNever;
   Time unseen_reset_by_ = kLongAgo;
   LostClaims lost_claims_;
-  std::set<HostId> behind_;  // Those whose records are behind the board.
-  std::set<HostId> lost_;    // The last audit found their records on no disk.
+  std::set<HostId> behind_;
+  std::set<HostId> lost_;  // The last audit found their records on no disk.
 };
 
 }  // namespace tenure

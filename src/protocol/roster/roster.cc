@@ -416,7 +416,7 @@ void Roster::log_verdict(HostId id, Epoch epoch) {
                  in_quotes(last.host_name), id, epoch, pulse(id).stamp.count());
 }
 
-void Roster::retire(HostId id, Generation highest) {
+void Roster::retire(HostId id, Generation highest, bool saw_every_grant) {
   const Epoch epoch = renewals(id).epoch();
   scheduler_.reached(epoch == record(id).stamp.epoch ? "roster: retired a silent host"
                                                      : "roster: retired a claim with no record");
@@ -424,6 +424,9 @@ void Roster::retire(HostId id, Generation highest) {
   Notice verdict = board_[id].next_verdict(epoch);
   // If the record that its last pulse names has been lost, the notice makes it count as hidden.
   verdict.highest = std::max(highest, pulse(id).saved);
+  const bool has_an_older_doubt = board_.doubted().contains(id) && drained(id) != disks_.all() &&
+                                  scheduler_.defends("a-doubt-outlasts-an-heir");
+  verdict.saw_every_grant = saw_every_grant && !has_an_older_doubt;
   const bool was_watched = renewals(id).stamp().incarnation() == incarnation(id) ||
                            !scheduler_.defends("a-verdict-names-only-the-host-watched");
   if (was_watched || board_[id].has_verdict_on(record(id))) verdict.named = incarnation(id).salt;
@@ -471,9 +474,16 @@ void Roster::vacate(HostId id) {
 
 bool Roster::inherit_strays(HostId id) {
   if (strays_.may_run(id) && scheduler_.defends("a-stray-keeps-its-id")) return false;
-  if (strays_.drained(id) != disks_.all() && scheduler_.defends("an-heir-drains-for-strays")) {
+  const bool has_strays =
+      strays_.drained(id) != disks_.all() && scheduler_.defends("an-heir-drains-for-strays");
+  // The heir's own record will cover up that the last one is behind the board.
+  const bool covers_a_loss = board_[id].saw_every_grant &&
+                             hidden_.behind_the_board().contains(id) &&
+                             scheduler_.defends("an-heir-posts-a-doubt");
+  if (has_strays || covers_a_loss) {
     Notice verdict = board_[id].next_verdict(board_[id].retired);
     verdict.drained = checked(id) & strays_.drained(id);
+    verdict.saw_every_grant &= !covers_a_loss;
     board_.post(id, verdict);
   }
   return true;

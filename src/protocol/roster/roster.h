@@ -70,7 +70,7 @@ class Roster {
   // For a stray that renews. It is the ID's holder again, until the next verdict.
   void revive(HostId id, Record record);
   // For the winner of an ID. Returns false if a stray may be running. Otherwise the ID's drains
-  // count for its strays too from now on.
+  // count for its strays too from now on, and a record that it could not read stays in doubt.
   bool inherit_strays(HostId id);
   // Starts drain checks on those of `wanted` where a host that no record shows may have written
   // under that lease, and returns them.
@@ -114,7 +114,7 @@ class Roster {
   void prolong_takeover();
   // For an ID whose silence is proved: posts the verdict, and drains for it. `highest` is at least
   // that of each of its records that has been on a majority.
-  void retire(HostId id, Generation highest);
+  void retire(HostId id, Generation highest, bool saw_every_grant);
 
   // The disks on which no write of the ID's retired epochs can land any more.
   DiskSet drained(HostId id) const { return drains_.drained(id); }

@@ -5,6 +5,7 @@
 
 #include "protocol/io/pulses.h"
 #include "protocol/roster/last_claims.h"
+#include "protocol/roster/leave_dates.h"
 #include "protocol/roster/rings.h"
 #include "protocol/roster/witnesses.h"
 #include "protocol/time_to_ripen.h"
@@ -144,6 +145,32 @@ bool proves_reset(const Disks& disks, const Roster& roster, const Reading& readi
          !is_overruled_by_a_peer(disks, roster, reading.answered(), id);
 }
 
+// See Doubts. A judge on a bare majority may share only one disk with the host's last ballots. Its
+// own pulses show any long rollback there. A short one hides only a grant that was made under
+// leave.
+bool saw_every_grant(const Disks& disks, const Roster& roster, HostId id, DiskSet heard,
+                     Generation highest) {
+  const Pulse& pulse = roster.pulse(id);
+  const Record& record = roster.record(id);
+  const bool held_nothing = pulse.stamp.epoch != roster.renewals(id).epoch() ||
+                            (record.left && record.stamp.epoch == pulse.stamp.epoch);
+  // A record that most disks lack is left out of `highest`. It may have been lost, or never saved.
+  if (held_nothing || (leaves_two_in_common(disks, ~heard) && highest >= record.highest))
+    return true;
+  Scheduler& scheduler = disks.scheduler();
+  const Time now = scheduler.now();
+  const Time fell_silent = now - roster.silence(id, now);
+  const bool had_a_gap =
+      !roster.own_pulses() || std::ranges::any_of(places_in(heard), [&](size_t place) {
+        return roster.own_pulses()->watch(place).has_a_gap_at(fell_silent, now, disks);
+      });
+  if (had_a_gap && scheduler.defends("a-gap-leaves-a-doubt")) return false;
+  if (leave_lasted_until(disks, roster, heard) >= fell_silent &&
+      scheduler.defends("leave-leaves-a-doubt"))
+    return false;
+  return record.highest >= pulse.saved && !hints_at_a_loss(disks, pulse);
+}
+
 // Whether every disk may have lost a host's last pulses, so that their silence proves nothing.
 bool may_lack_last_pulses(const Disks& disks, const Reading& reading) {
   const Time long_ago = reading.started() - disks.longest_span().fence_with_drift();
@@ -189,6 +216,9 @@ Task<> judge(Disks& disks, Roster& roster, std::vector<HostId> ids) {
   add_notices(ranges, disks.layout(), ids);
   add_records(ranges, disks.layout(), ids);
   add_rings(ranges, disks.layout(), ids);
+  // The marks tell saw_every_grant of any leave.
+  if (!disks.has_all_in_use(disks.answering() & disks.keeping_up()))
+    ranges.add({disks.layout().marks()});
   // This reads every disk that answers. A majority can show a running host as silent, if one of its
   // disks has lost the pulses and the other never got them.
   ReadOptions options(From::kEvery, Lane::kUrgent);
@@ -236,8 +266,10 @@ Task<> judge(Disks& disks, Roster& roster, std::vector<HostId> ids) {
         disks.meets_every_majority(heard_of(disks, roster, reading, id), reading.started()))
       roster.renewals(id).note_silence(reading.started());
     const DiskSet told = records_read(disks, roster, reading, id) | claims[id].told;
-    if (proves_reset(disks, roster, reading, id, told))
-      roster.retire(id, std::max(highest_saved(disks, roster, reading, id), claims[id].highest));
+    if (!proves_reset(disks, roster, reading, id, told)) continue;
+    const Generation highest =
+        std::max(highest_saved(disks, roster, reading, id), claims[id].highest);
+    roster.retire(id, highest, saw_every_grant(disks, roster, id, told, highest));
   }
 }
 

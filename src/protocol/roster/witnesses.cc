@@ -106,7 +106,12 @@ std::vector<HostId> better_witnesses(const Disks& disks, const Roster& roster, D
 bool is_unwatched(const Disks& disks, const Roster& roster, DiskSet answered, HostId id) {
   const DiskSet heard = heard_of(disks, roster, answered, id);
   std::vector<HostId> peers = better_witnesses(disks, roster, answered, id);
-  std::erase_if(peers, [&](HostId peer) { return !may_hear_more(disks_of(roster, peer), heard); });
+  std::erase_if(peers, [&](HostId peer) {
+    // A new daemon's first pulse names no disks, and it may still have them all.
+    const bool is_unknown =
+        !roster.pulse(peer).reach && disks.scheduler().defends("a-new-daemon-may-yet-watch");
+    return !is_unknown && !may_hear_more(disks_of(roster, peer), heard);
+  });
   const auto watches = [&](HostId peer) {
     return is_among(roster.pulse(peer).watches, roster.pulse(peer).open_ids, id);
   };
@@ -281,6 +286,12 @@ Task<> hear_other_witnesses(Disks& disks, Roster& roster, DiskSet answered,
   }
   if (wait > 0us) co_await disks.scheduler().sleep(wait);
   for (const HostId id : ids) note_whether_watched(disks, roster, answered, id);
+}
+
+bool hints_at_a_loss(const Disks& disks, const Pulse& pulse) {
+  const DiskSet marked = disks.where([&](size_t d) { return disks[d].stale(); });
+  return disks.layout().has_cache() && pulse.has_a_stale_disk &&
+         !disks.is_majority(~pulse.skips | marked);
 }
 
 }  // namespace tenure

@@ -45,4 +45,8 @@ bool is_overruled_by_a_peer(const Disks& disks, const Roster& roster, DiskSet an
 Task<> hear_other_witnesses(Disks& disks, Roster& roster, DiskSet answered,
                             std::vector<HostId> ids);
 
+// A host that has caught a loss writes its record again, but only its mark mends the cache's flags.
+// Until this host has seen that mark, a search of the cache would miss that host's leases.
+bool hints_at_a_loss(const Disks& disks, const Pulse& pulse);
+
 }  // namespace tenure

@@ -111,10 +111,4 @@ Task<bool> await_census(Disks& disks, Roster& roster, DiskSet used, Generation s
   co_return true;
 }
 
-bool hints_at_a_loss(const Disks& disks, const Pulse& pulse) {
-  const DiskSet marked = disks.where([&](size_t d) { return disks[d].stale(); });
-  return disks.layout().has_cache() && pulse.has_a_stale_disk &&
-         !disks.is_majority(~pulse.skips | marked);
-}
-
 }  // namespace tenure

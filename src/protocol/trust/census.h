@@ -18,8 +18,4 @@ bool needs_a_census(const Disks& disks, const Roster& roster);
 // It returns false if this host has gone over to other disks.
 Task<bool> await_census(Disks& disks, Roster& roster, DiskSet used, Generation since);
 
-// A host that has caught a loss writes its record again, but only its mark mends the cache's flags.
-// Until this host has seen that mark, a search of the cache would miss that host's leases.
-bool hints_at_a_loss(const Disks& disks, const Pulse& pulse);
-
 }  // namespace tenure

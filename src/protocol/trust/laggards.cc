@@ -2,6 +2,7 @@
 
 #include "base/backoff.h"
 #include "protocol/io/queued_reads.h"
+#include "protocol/roster/leave_dates.h"
 #include "protocol/roster/rings.h"
 #include "protocol/roster/witnesses.h"
 #include "protocol/time_to_ripen.h"
@@ -9,10 +10,6 @@
 namespace tenure {
 namespace {
 
-// A survey learns of any disk that was lost over 3 s before. With this, that is promise S15's 6 s.
-constexpr Duration kLeaveLasts = 3s;
-// What a host has last read of the marks may be two surveys old, and still show no lapse.
-constexpr Duration kShownFor = 2 * kLeaveLasts;
 constexpr Duration kRemembered = 15s;
 constexpr Duration kReadAgainAfter = 300ms;
 constexpr Duration kSurveyEvery = 1500ms;
@@ -110,34 +107,23 @@ bool is_leave_ripe(const Disks& disks, Time shown) {
          !disks.scheduler().defends("leave-ripens") || !disks.scheduler().defends("claims-ripen");
 }
 
-// A peer may be using leave whose date looks old here: it accepts one that is kShownFor old, and a
-// short rollback may have erased later ones. Its leave ends once a survey has learnt of this host's
-// loss, from the second pulse after it or by finding that pulse late, and the last date has run
-// out.
+// A peer's leave ends once a survey has learnt of this host's loss, from the second pulse after it
+// or by finding that pulse late, and the last date has run out.
 Time end_of_leave(const Disks& disks, const Roster& roster, DiskSet uses, Time lost) {
   const Timers& timers = disks.timers();
-  const Duration tells_for = kShownFor + 2 * time_to_ripen(timers) + kLeaveLasts;
-  const auto& dates = roster.board().marks().skipped;
-  Generation last = 0;
-  for (const size_t place : places_in(uses)) {
-    // That is how release 0.4.1 says that there is no leave.
-    if (!disks.is_majority(disks.where([&](size_t d) { return dates[d] == dates[place]; })))
-      last = std::max(last, dates[place]);
-  }
-  if (last == 0) return kLongAgo;
-  const Time now = disks.scheduler().now();
-  const Generation today = roster.clock().at(now);
-  const Time ended = now - Duration(today - std::min(last, today)) + tells_for;
+  const Time ended = leave_lasted_until(disks, roster, uses);
+  if (ended == kLongAgo) return kLongAgo;
   if (ended >= lost) return lost + timers.renew + lateness(timers) + kLeaveLasts;
   return disks.scheduler().defends("leave-is-never-forgotten") ? ended : kLongAgo;
 }
 
 // A new daemon that has yet to connect lets the last one's word stand.
-DiskSet disks_skipped(const Disks& disks) {
+DiskSet disks_skipped(const Disks& disks, DiskSet behind) {
   if (!disks.is_majority(disks.usable()) || !disks.scheduler().defends("pulses-name-skipped-disks"))
     return {};
+  if (!disks.scheduler().defends("pulses-name-disks-without-the-claims")) behind.reset();
   // A peer that has yet to see the mark of a loss learns of it from this: see Ripening.
-  return disks.laggards() | disks_lost(disks) |
+  return disks.laggards() | disks_lost(disks) | behind |
          disks.where([&](size_t d) { return disks[d].stale(); });
 }
 

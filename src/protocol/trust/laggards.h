@@ -52,8 +52,8 @@ Time end_of_leave(const Disks& disks, const Roster& roster, DiskSet uses, Time l
 // A peer that has just lost a disk knows of a leave only from the marks. So those must have `shown`
 // it for as long as a ripe claim, or a rollback could erase it unnoticed.
 bool is_leave_ripe(const Disks& disks, Time shown);
-// For this host's next pulse.
-DiskSet disks_skipped(const Disks& disks);
+// For this host's next pulse. `behind` is as in Mirror.
+DiskSet disks_skipped(const Disks& disks, DiskSet behind);
 // Whether peers may be passing over the only disks that would show them this host's claim, as no
 // survey can have found it out yet: it has just joined without a disk, or may be on new snapshots.
 bool must_outlast_leave(const Disks& disks, const Roster& roster, Time joined, bool resumed);

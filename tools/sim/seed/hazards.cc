@@ -19,8 +19,9 @@ constexpr size_t kWritesOfAHolder = 4;
 
 Hazards::Kind Hazards::draw(Random& random, Setup& setup) {
   using enum Kind;
-  const Kind kind = random.pick({kRollback, kRollback, kHiddenRenewals, kHiddenRenewals, kSnapshots,
-                                 kSnapshots, kSnapshots, kRestore, kRestore, kRestore, kBacklog});
+  const Kind kind =
+      random.pick({kRollback, kRollback, kRollback, kRollback, kHiddenRenewals, kHiddenRenewals,
+                   kSnapshots, kSnapshots, kSnapshots, kRestore, kRestore, kRestore, kBacklog});
   setup.hosts = random.between(kind == kSnapshots ? 4 : 3, 6);
   setup.disks = kind == kRestore ? random.pick({1, 1, 3, 5}) : random.pick({3, 3, 3, 5});
   if (kind == kRestore && random.chance(0.3)) {
@@ -50,8 +51,11 @@ void Hazards::run(Kind kind) {
   if (!story_.start_all()) return world_.context().fail("the hosts of a calm cluster did not join");
   story_.wait(2 * timers().fence + random_.up_to(timers().renew));
   if (kind <= Kind::kSnapshots && random_.chance(0.5)) move_disks_far_away();
-  if (kind == Kind::kRollback)
-    random_.chance(0.5) ? roll_back_a_grant() : roll_back_the_only_shared_disk();
+  if (kind == Kind::kRollback) {
+    (this->*random_.pick({&Hazards::roll_back_a_grant, &Hazards::roll_back_the_only_shared_disk,
+                          &Hazards::erase_a_dead_holders_grant,
+                          &Hazards::erase_a_host_beside_a_joiner}))();
+  }
   if (kind == Kind::kHiddenRenewals) hide_renewals();
   if (kind == Kind::kSnapshots) far_.empty() ? show_snapshots() : show_young_snapshots();
   if (kind == Kind::kRestore) restore_every_disk();

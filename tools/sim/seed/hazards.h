@@ -25,6 +25,9 @@ class Hazards {
   void roll_back_a_grant();
   void roll_back_the_only_shared_disk();
   void erase_a_return();
+  void erase_a_dead_holders_grant();
+  void reshuffle(HostId holders_id, DiskNumber stalled);
+  void erase_a_host_beside_a_joiner();
   void hide_renewals();
   void show_snapshots();
   void restore_every_disk();

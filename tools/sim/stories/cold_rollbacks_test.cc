@@ -47,5 +47,73 @@ TEST(JoinerRollbacks, HideNoSuchHostOnceTheJoinerHasNewConnections) {
   }
 }
 
+// The rival may also catch the loss, and then has too few disks for any grant.
+void expect_no_grant_before_the_reset(Stage& cluster) {
+  const Story::Call& call = cluster.ask(kRival, image_on(kA), 5min);
+  cluster.await(call);
+  ASSERT_TRUE(cluster.reset_at(kHolder) || !call.granted());
+  if (call.granted()) EXPECT_LT(*cluster.reset_at(kHolder), call.returned);
+}
+
+// K702. The rival has every disk while the holder joins, and C is its nearest. With so many IDs,
+// its other reads do not take in the marks.
+TEST(JoinerRollbacks, HideNoHostFromAJoinerThatLosesADiskOnlyAfterwards) {
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    Stage cluster({.seed = seed, .hosts = 40, .hostility = kHostile});
+    const std::array ids{*cluster.id_of(kHolder), *cluster.id_of(kRival)};
+    for (const HostNumber host : cluster.world.hosts_up()) {
+      if (host != kWitness) cluster.world.boot(host)->stop();
+    }
+    cluster.wait(1min);
+    cluster.world.boot(kWitness)->stop();
+    cluster.wait(2min);
+    cluster.slow({kA, kB}, {.latency = 10ms}, kForGood);
+    cluster.hide(kHolder, {kC});
+    cluster.world.start(kHolder, {.host_id = ids[0]});
+    cluster.wait(17s);
+    cluster.world.start(kRival, {.host_id = ids[1]});
+
+    cluster.wait_for_claim(kHolder);
+    const Storage old = cluster.contents(kA);
+    ASSERT_THAT(cluster.acquire(kHolder, image_on(kA), 2min), granted());
+    cluster.hide(kHolder, {kA, kB});
+    cluster.wait(100ms);
+    cluster.roll_back_unseen(kA, old);
+    cluster.hide(kRival, {kB});
+    cluster.blip({kRival}, {kB});
+    expect_no_grant_before_the_reset(cluster);
+  }
+}
+
+// Nothing shows that the holder ever ran, and B never drains.
+TEST(JoinerRollbacks, LeaveNoDiskUndrainedForSuchAHost) {
+  ColdStart cluster(10s, {kRival});
+  EXPECT_THAT(cluster.acquire(kRival, image_on(kB), 3min), testing::Not(granted()));
+}
+
+// The holder joins on the witness's word, and so leaves no mark. The rival has yet to hear that
+// word.
+TEST(JoinerRollbacks, HideNoHostThatJoinedBesideAPeerWhichHasLeft) {
+  Stage cluster({.hostility = kHostile});
+  cluster.wait(2min);
+  for (const HostNumber host : {kHolder, kRival}) cluster.world.boot(host)->stop();
+  cluster.wait(10min);
+  cluster.hide(kHolder, {kC});
+  cluster.hide(kWitness, {kC});
+  cluster.hide(kRival, {kB});
+  // It waits for the verdict on the witness's ID.
+  cluster.world.start(kRival, {.host_id = *cluster.id_of(kWitness)});
+  cluster.wait(10s);
+
+  const Storage old = cluster.contents(kA);
+  cluster.world.start(kHolder, {.host_id = cluster.unused_id()});
+  ASSERT_THAT(cluster.acquire(kHolder, image_on(kA), 2min), granted());
+  cluster.world.boot(kWitness)->stop();
+  cluster.wait_for_claim(kRival);
+  cluster.hide(kHolder, {kA, kB});
+  cluster.roll_back_unseen(kA, old);
+  expect_no_grant_before_the_reset(cluster);
+}
+
 }  // namespace
 }  // namespace tenure::sim

@@ -492,6 +492,14 @@ TEST(Ripening, LetsEveryKindOfRequestThrough) {
             given);
 }
 
+// A404
+TEST(Ripening, IsNotSparedTheLeaseForAVote) {
+  OneDown cluster;
+  ASSERT_FALSE(cluster.world.context().reached.contains("ripening: a claim waited"));
+  ASSERT_TRUE(cluster.remove_disk(kHolder, kC));
+  EXPECT_TRUE(cluster.world.context().reached.contains("ripening: a claim waited"));
+}
+
 TEST(Ripening, TellsARivalAtOnceWhoIsTakingTheLease) {
   OneDown cluster;
   const Story::Call& first = cluster.ask(kHolder, "vm");

@@ -1,0 +1,42 @@
+// What one silent rollback can still hide.
+
+#include "sim/stories/hidden_holders.h"
+
+namespace tenure::sim {
+namespace {
+
+using testing::Not;
+
+// A402. The heir writes over the only entry that says that the offer was taken.
+TEST(HiddenTakers, KeepAnOfferTakenThoughTheirIdHasAnHeir) {
+  const ExpectedBreach bug{"by presenting generation"};
+  ErasedUnderLeave cluster({}, true);
+  cluster.wait(1min);
+  cluster.world.start(kHolder, {.host_id = cluster.holders_id});
+  ASSERT_TRUE(cluster.joins(kHolder));
+  cluster.wait(ErasedUnderLeave::kStall);
+  const Ask back{.lease = cluster.lease, .wait = 2min, .presents = cluster.offered};
+  EXPECT_THAT(cluster.await(cluster.ask(kRival, back)), Not(granted()));
+}
+
+// A405. The holder is frozen as its command begins, and A loses its claim of the disks' lease.
+TEST(HiddenTakers, KeepTheLeaseForARepair) {
+  Stage cluster({.hosts = 2});
+  cluster.wait(2min);
+  cluster.hide(kHolder, {kC});
+  cluster.hide(kRival, {kB});
+  cluster.wait(2min);
+  cluster.wait_for_renewal(kRival);
+  const Storage old = cluster.contents(kA);
+  cluster.clients(kHolder).declare_disk_gone(kC, [](const Result<>&) {});
+  cluster.wait(20ms);
+  cluster.freeze(kHolder, Part::kDaemon, 20s);
+  cluster.roll_back_unseen(kA, old);
+  cluster.clients(kRival).declare_disk_gone(kB, [](const Result<>&) {});
+  cluster.wait(5s);
+  const std::optional<Holder> holder = cluster.holder_of("tenure: disk repair", kRival);
+  EXPECT_NE(holder.value_or(Holder()).id, cluster.id_of(kRival));
+}
+
+}  // namespace
+}  // namespace tenure::sim
