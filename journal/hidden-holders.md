@@ -26,6 +26,11 @@ That costs only the leases that name no disk, and only if no judge was watching.
 The simplest rule is that a host which lacks a disk grants nothing until it has read every disk, has a peer's word, or has watched for a fence time. It would replace the joiner's looks.
 It was not built, because every cold start beside a dead array would then take 100 s, and promise A2 says 59. The looks prove the same for a quiet start. So they now run always, and a peer that leaves counts as a missed look.
 
+## Writes that are no claims
+
+Ripening covered only a claim's record. A second tester found three other writes that a rollback of 10 ms could undo: a page and its flag ([F905](bugs/F905.md)), the close of an offer ([A408](bugs/A408.md)), and an entry's new image disks ([A409](bugs/A409.md)).
+The rule for any write that narrows what others may do: its author writes it again after the time to ripen, or its reader waits for the author to check in.
+
 ## Wrong guesses
 
 | Guess | What happened |

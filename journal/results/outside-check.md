@@ -16,7 +16,7 @@ Each came from reading the code, repeated on `66bfd809`, and passed with its tri
 | [F902](../bugs/F902.md) | `tenure disk replace` succeeded for a clone, and changed nothing | 2 of 2 |
 | [F903](../bugs/F903.md) | `tenure disk add` succeeded for another command's disks | 2 of 2 |
 
-Their scripts pass on `8b1d2eee`. It also filed the leads [F904](../bugs/F904.md), [F905](../leads/F905.md), [F906](../leads/F906.md) and [F907](../bugs/F907.md), and found that [R501](../bugs/R501.md)'s argument stands for disks that are added or removed.
+Their scripts pass on `8b1d2eee`. It also filed the leads [F904](../bugs/F904.md), [F905](../bugs/F905.md), [F906](../leads/F906.md) and [F907](../bugs/F907.md), and found that [R501](../bugs/R501.md)'s argument stands for disks that are added or removed.
 
 ## Method
 

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "protocol/core/offer_check.h"
+#include "protocol/core/reannouncer.h"
 #include "protocol/core/ripening.h"
 #include "protocol/core/rounds.h"
 
@@ -72,6 +73,7 @@ class Ballots {
   OfferCheck offer_check_;
   Doubts doubts_{disks_, roster_};
   Ripening ripening_{disks_, roster_, member_, doubts_};
+  Reannouncer reannouncer_{disks_, member_};
   Rounds rounds_;
 };
 

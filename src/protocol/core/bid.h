@@ -72,8 +72,9 @@ struct Bid {
     Time searched;  // That round had ended by then.
     // The marks had been read by then too. Only an earlier rollback can have hidden a grant.
     Time looked = kNever;
-    uint64_t version = 0;  // Of the Mirror.
-    DiskSet used;          // By any of its rounds.
+    uint64_t version = 0;      // Of the Mirror.
+    DiskSet used;              // By any of its rounds.
+    HostId unheard_giver = 0;  // Its offer was open in the first round, and it has yet to check in.
     int later_rounds = 0;
     Time ripe_at = kLongAgo;  // When the last of those began, if the claim was due by its age.
     bool is_ripe = false;

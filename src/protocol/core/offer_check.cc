@@ -89,6 +89,7 @@ Task<std::optional<Outcome>> OfferCheck::check_offer(Bid& bid, HostId lone_giver
       bid.suspects.push_back(id);
       co_return rival;
     }
+    note_giver(bid, id);
   }
   // A host whose area or record we cannot read may have taken it, if it lived to see it.
   if (bid.may_be_taken || roster_.hidden().highest() > std::max(bid.presents, bid.offer_date))
@@ -119,7 +120,10 @@ Task<std::optional<Outcome>> OfferCheck::check_share(Bid& bid) {
       giver = co_await presented_share(bid, ids[i]);
     }
     if (!giver) continue;
-    if (giver->state == EntryState::kOfferingShare) co_return doubt_about(bid, ids[i]);
+    if (giver->state == EntryState::kOfferingShare) {
+      note_giver(bid, ids[i]);
+      co_return doubt_about(bid, ids[i]);
+    }
     if (giver->host.shared) co_return giver;
     verdict = std::move(*giver);
   }
@@ -140,6 +144,12 @@ Task<std::optional<Outcome>> OfferCheck::presented_share(Bid& bid, HostId id) {
     co_return Outcome{Kind::kForbidden};
   bid.drained = entry->drained;
   co_return rivals_.describe(id, *area, entry);
+}
+
+// A claim that must ripen waits for that host's word: see Ripening::hear_the_giver.
+void OfferCheck::note_giver(Bid& bid, HostId giver) const {
+  if (bid.ripeness.later_rounds == 0 && scheduler_.defends("a-presenter-hears-its-giver"))
+    bid.ripeness.unheard_giver = giver;
 }
 
 // A verdict on the giver need not have reached us. But whoever acted on one has first written a

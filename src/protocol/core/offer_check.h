@@ -25,6 +25,7 @@ class OfferCheck {
   Task<std::optional<Outcome>> check_offer(Bid& bid, HostId lone_giver);
   Task<std::optional<Outcome>> check_share(Bid& bid);
   Task<std::optional<Outcome>> presented_share(Bid& bid, HostId id);
+  void note_giver(Bid& bid, HostId giver) const;
   std::optional<Outcome> doubt_about(const Bid& bid, HostId giver) const;
 
   Disks& disks_;

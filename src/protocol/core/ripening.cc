@@ -10,6 +10,7 @@ namespace tenure {
 namespace {
 
 constexpr Duration kLookEvery = 100ms;
+constexpr Duration kReadTheGiverEvery = 250ms;
 constexpr Duration kReadPulsesEvery = 1100ms;
 // A disk may look well, and yet fail each round. Further rounds then wait for the claim's age.
 constexpr int kMostEarlyRounds = 2;
@@ -130,11 +131,13 @@ bool Ripening::begin_round(Bid& bid) {
 
 // Three kinds of claim need not ripen:
 //
-// - A reader's that joins this host's share, since it relies on that share's claim.
+// - A reader's that joins this host's share and adds no image disk, since it writes nothing.
 // - One whose rounds have together used enough disks to share two with any majority.
 // - A repair's. It guards no image, and hosts that need the new disk are reset if it is late.
 bool Ripening::is_needed(const Bid& bid) {
-  return bid.joins == 0 && !bid.is_for_a_repair &&
+  const bool writes =
+      bid.joins == 0 || (bid.drains().any() && scheduler_.defends("added-image-disks-ripen"));
+  return writes && !bid.is_for_a_repair &&
          (!shares_two_with_all(bid.ripeness.used) || is_draining(bid)) &&
          scheduler_.defends("claims-ripen");
 }
@@ -146,6 +149,19 @@ bool Ripening::is_draining(const Bid& bid) {
 
 bool Ripening::is_ripe(const Bid& bid) {
   return !is_needed(bid) || bid.ripeness.ripe_at >= bid.ripeness.claimed + time_to_ripen();
+}
+
+Task<> Ripening::let_entry_ripen(std::string lease) {
+  Mirror& mirror = member_.mirror();
+  const Mirror::Version version = mirror.newest();
+  co_await mirror.await_durable(version);
+  co_await mirror.await_the_rest(version);
+  if (shares_two_with_all(mirror.holders(version) | excused()) ||
+      !scheduler_.defends("added-image-disks-ripen") || !scheduler_.defends("claims-ripen"))
+    co_return;
+  co_await scheduler_.sleep(time_to_ripen());
+  if (const Entry* entry = member_.ledger().find(lease)) member_.write(Entry(*entry));
+  co_await mirror.await_durable(mirror.newest());
 }
 
 // Check-ins would add to an overload, and take longer than more rounds on every disk.
@@ -172,10 +188,39 @@ Task<> Ripening::await_due(Bid& bid) {
   // The check-ins would give way to this very takeover.
   std::optional<Disks::Hurry> hurry;
   if (bid.urgent) hurry.emplace(disks_);
+  Tasks listening;
+  if (bid.ripeness.unheard_giver != 0) listening.spawn(hear_the_giver(bid.ripeness));
   while (!is_due(bid)) {
     const Time now = scheduler_.now();
     co_await checked_.wait(now < old ? std::min(old, now + kLookEvery) : now + kLookEvery);
   }
+}
+
+// The close of an offer does not ripen, so a short rollback can open it again:
+//
+//     The giver, on A and B        B                 a presenter, on B and C
+//     closes its offer
+//                                  goes back         finds the offer open
+//
+// Any later holder was granted before this claim, and after the close was saved. So a pulse that
+// the giver makes from now on names a record with the close.
+Task<> Ripening::hear_the_giver(Bid::Ripeness& ripeness) {
+  const std::array ids{ripeness.unheard_giver};
+  const HostId id = ids.front();
+  std::optional<Generation> named;
+  for (Rises rises;; co_await scheduler_.sleep(kReadTheGiverEvery)) {
+    const Layout& layout = disks_.layout();
+    Ranges ranges;
+    add_rings(add_records(add_notices(ranges, layout, ids), layout, ids), layout, ids);
+    co_await roster_.read(std::move(ranges), From::kMajority);
+    const Pulse& pulse = roster_.pulse(id);
+    rises.note(pulse.stamp);
+    if (!named && (rises.show_new(pulse.stamp) || has_renewed_since(id, ripeness.searched)))
+      named = pulse.saved;
+    if (!may_run(roster_, id) || (named && roster_.record(id).highest >= *named)) break;
+  }
+  ripeness.unheard_giver = 0;
+  checked_.notify();
 }
 
 // Peers may have leave to pass over a disk that this host needs, from a survey that had not yet
@@ -208,7 +253,7 @@ bool Ripening::is_old_and_sure(Bid& bid) {
   const bool has_looked = has_read_the_marks(bid.ripeness);
   // On a slow disk there would be new gaps by then, and a second round of check-ins.
   if (!has_looked && (disks_.slow() & ripeness.used).any()) return false;
-  if (start_any_check(ripeness)) return false;
+  if (start_any_check(ripeness) || ripeness.unheard_giver != 0) return false;
   return has_looked && is_watched(ripeness.used, ripeness.looked) && is_old && !is_draining(bid);
 }
 

@@ -42,6 +42,9 @@ class Ripening {
   // Whether another round could make the bid ripe. It starts whatever that needs.
   bool is_due(Bid& bid);
   Task<> await_due(Bid& bid);
+  // For a held lease whose entry has just been given more image disks. Returns once no short
+  // rollback can take that back.
+  Task<> let_entry_ripen(std::string lease);
 
   // Whether claims wait for check-ins, which can take a fence time.
   bool awaits_check_ins() const { return is_checking_; }
@@ -59,6 +62,7 @@ class Ripening {
   bool is_draining(const Bid& bid);
   bool has_read_the_marks(Bid::Ripeness& ripeness);
   Task<> read_the_marks();
+  Task<> hear_the_giver(Bid::Ripeness& ripeness);
   bool is_old_and_sure(Bid& bid);
   bool is_watched(DiskSet disks, Time until) const;
   Time lost_at(size_t place, const Bid::Ripeness& ripeness) const;

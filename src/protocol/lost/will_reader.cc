@@ -103,8 +103,13 @@ bool WillReader::is_sure(const Reading& reading, DiskSet good) const {
   if (disks_.has_all_in_use(reading.answered(), reading.started())) return true;
   // The only copy that is left may be on a disk that was passed over.
   const DiskSet unseen = disks_.in_use(reading.started()) & ~reading.answered() & ~lately_swept_;
+  // A connection can last while its disk answers nothing.
+  const DiskSet within_reach = disks_.usable() & disks_.where([this](size_t d) {
+    return disks_.answering()[d] || disks_[d].last_answer() >= joined_ ||
+           !disks_.scheduler().defends("no-sweep-is-awaited-for-a-silent-disk");
+  });
   if (unseen.any() && !has_had_a_sweeper() &&
-      (unseen & (disks_.usable() | roster_.use_of_disks().by_some)).any())
+      (unseen & (within_reach | roster_.use_of_disks().by_some)).any())
     return false;
   good &= disks_.trusted();
   if (disks_.scheduler().defends("lost-list-waits-for-a-sweep"))

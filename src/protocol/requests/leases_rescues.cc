@@ -204,7 +204,7 @@ Task<> Leases::widen(const std::string& name, Lease& lease, RequestId id) {
   Entry entry = *member_->ledger().find(name);
   entry.name_disks(entry.named_disks() | NamedDisks{bid.image_disks});
   member_->write(entry);
-  co_await member_->mirror().await_durable(member_->mirror().newest());
+  co_await ballots_->ripening().let_entry_ripen(name);
   lease.image_disks |= bid.image_disks;
   lease.changed.notify();
 }

@@ -19,6 +19,18 @@ TEST(HiddenTakers, KeepAnOfferTakenThoughTheirIdHasAnHeir) {
   EXPECT_THAT(cluster.await(cluster.ask(kRival, back)), Not(granted()));
 }
 
+// A407. As in LostFlags, but the holder's second flag never lands.
+TEST(HiddenTakers, KeepAGrantThoughTheirFlagsAreHeldUp) {
+  const ExpectedBreach bug{"takes vm"};
+  for (uint64_t seed = 1; seed <= 4; ++seed) {
+    Stage cluster({.seed = seed, .hosts = 24, .grouping = kTinyGroups});
+    erase_a_page_and_its_flag(cluster);
+    cluster.hold_up(kHolder, cluster.layout().cells());
+    cluster.hide(kRival, {kA});
+    EXPECT_THAT(cluster.acquire(kRival, "vm", 30s), Not(granted()));
+  }
+}
+
 // A405. The holder is frozen as its command begins, and A loses its claim of the disks' lease.
 TEST(HiddenTakers, KeepTheLeaseForARepair) {
   Stage cluster({.hosts = 2});

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "protocol/layout/page.h"
 #include "sim/stories/stage.h"
 
 namespace tenure::sim {
@@ -43,5 +44,24 @@ class ErasedUnderLeave : public Stage {
   Generation offered = 0;
   Instant stall_ends;
 };
+
+// The holder is granted "vm" under leave, and B goes back a moment. Its next grant covers up the
+// loss of its record.
+inline void erase_a_page_and_its_flag(Stage& cluster) {
+  // Each page has one row of names.
+  ASSERT_NE(row_of(LeaseKey::of("vm")), row_of(LeaseKey::of("other")));
+  cluster.wait(2min);
+  cluster.hide(kHolder, {kC});
+  cluster.wait(20s);
+  ASSERT_THAT(cluster.acquire(kHolder, "first"), granted());
+  cluster.wait(5s);
+  const Storage old = cluster.contents(kB);
+  const Instant asked = cluster.now();
+  ASSERT_THAT(cluster.acquire(kHolder, "vm"), granted());
+  cluster.wait(5ms);
+  ASSERT_LT(cluster.now() - asked, 50ms);
+  cluster.roll_back_unseen(kB, old);
+  ASSERT_THAT(cluster.acquire(kHolder, "other"), granted());
+}
 
 }  // namespace tenure::sim

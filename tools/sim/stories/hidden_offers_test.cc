@@ -87,6 +87,8 @@ TEST(Handover, ALostDiskBarsNoIdIfTheOthersSayWhatItsLastHolderTook) {
 // The offer is taken on A and B, and B forgets. Nothing on B or C tells of it but a pulse.
 TEST(Handover, AnOfferIsNotTakenAgainIfOnlyAPulseNamesTheRecordThatTookIt) {
   Stage stage;
+  // The giver would otherwise renew on B before the grant, and so catch the loss.
+  stage.world.context().defences_off.insert("a-presenter-hears-its-giver");
   const std::string lease = image_on(kC);
   stage.kill_host(kWitness);
   stage.wait(2min);
