@@ -10,7 +10,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-1108 fixed, 97 open, 33 no fix possible.
+1125 fixed, 101 open, 33 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -26,6 +26,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [D26](D26.md) | 1 | fixed | `tenure run` keeps its lease for ever at the limit on connections | `test_a_run_ends_though_its_user_is_at_the_limit_on_connections`, `test_a_run_releases_though_the_sockets_file_is_gone` in `tests/test_run_endings.py` |
 | [D36](D36.md) | 1 | fixed | A destination of release 0.2.0 takes an offer that nobody has drained | `test_every_program_says_what_to_run_and_writes_nothing` in `tests/test_upgrade.py` |
 | [E1](E1.md) | 1 | fixed | A drain check that gives way counts the ends of an array's stalls as work | `DrainCheck.ThatRestsCountsNoStallThatBeganInItsPause` in `src/protocol/io/drain_check_test.cc` |
+| [F905](F905.md) | 1 | fixed | With the cache, a short rollback hides a running host's grant | `LostFlags.HideNoGrantThatWasMadeUnderLeave` in `tools/sim/stories/lost_flags_test.cc` |
 | [G1](G1.md) | 1 | fixed | The drain check passes under a backlog that stock iSCSI allows | `Drains.ACheckOutlastsAHostsBacklogOnAnArrayThatServesHostsByTurns` in `tools/sim/stories/backlogs_test.cc`; `DrainCheck.OutlastsTwoSessionsOfWritesInAQueueThatServesHostsByTurns`, `DrainCheck.CountsOnlyTheTimeInWhichAnArrayThatKeepsStallingWorks` in `src/protocol/io/drain_check_test.cc` |
 | [G4](G4.md) | 1 | fixed | Two tests failed CI now and then | `test_a_successor_stays_armed_even_if_the_deputies_were_killed` in `tests/alone/test_stuck_requests.py` |
 | [H1](H1.md) | 1 | fixed | An audit passes although it could not read a record | `Audit.IsNotCompletedByASectorThatCouldNotBeRead`, `Audit.IsNotCompletedByABadSector` in `tools/sim/stories/audits_test.cc` |
@@ -51,6 +52,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K216](K216.md) | 1 | fixed | One offer is won twice, the second time after another host has rewritten the image | `test_an_offer_whose_image_has_moved_on_is_outdated` in `tests/test_bundles.py` |
 | [K217](K217.md) | 1 | fixed | A presenter is granted another process's offered image | `test_a_presenter_takes_no_image_that_was_offered_apart` in `tests/test_bundles.py` |
 | [K601](K601.md) | 1 | fixed | An image moves under a writer that `/proc/PID/fd` does not list | `test_so_does_one_whose_process_lists_no_descriptor`, `test_and_one_that_only_the_kernels_count_shows`, `test_and_a_loop_device_unless_it_is_read_only`, `test_or_hides_a_device` in `tests/test_image_writers.py` |
+| [K701](K701.md) | 1 | fixed | Leave goes on while a host's claims miss a disk that it needs | `Leave.EndsWhileAHostsClaimsMissADiskThatItNeeds` in `tools/sim/stories/hidden_holders_test.cc` |
+| [K702](K702.md) | 1 | fixed | One silent rollback hides a whole host from a joiner that had every disk | `JoinerRollbacks.HideNoHostFromAJoinerThatLosesADiskOnlyAfterwards`, `JoinerRollbacks.HideNoHostThatJoinedBesideAPeerWhichHasLeft`, `JoinerRollbacks.LeaveNoDiskUndrainedForSuchAHost` in `tools/sim/stories/cold_rollbacks_test.cc` |
 | [K711](K711.md) | 1 | fixed | After `disk add`, running hosts leave a restored first disk open to a host with the old list | `AfterAChange.ARestoredFirstDiskLetsInNoHostWithTheOldList`, `AfterAChange.AFirstDiskThatWasRestoredWhileNoHostRanKeepsOutTheNewList` in `tools/sim/stories/after_changes_test.cc` |
 | [K721](K721.md) | 1 | fixed | A share leaves its count to a grant that never makes it | `shares_of_a_lun_and_its_partition` in `tools/san/open_images.py` |
 | [K722](K722.md) | 1 | fixed | A release flags only its own node of a protected LUN | `test_a_lease_ends_with_the_whole_family_read_only` in `tests/test_flag_owner.py` |
@@ -173,8 +176,16 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [Z5](Z5.md) | 1 | fixed | A file on a server gets another lease through a bind mount | `test_so_it_has_through_a_bind_mount` in `tests/test_images.py` |
 | [Z6](Z6.md) | 1 | fixed | A guest's `<lease>` does not wait for a file that it gained with no identity | `test_a_guest_that_gains_a_file_with_no_identity_waits_for_everything` in `tests/alone/test_named_images.py` |
 | [Z7](Z7.md) | 1 | fixed | An image's lease moves while a loop device on another node of it is mounted | `test_so_does_a_loop_mount_of_a_node_that_the_daemon_cannot_see` in `tests/alone/test_named_images.py` |
+| [A203](A203.md) | 2 | fixed | A lease can name a disk whose addition is then taken back | `AfterAChange.HasEndedANewDiskTakesLeasesAndNotBefore` in `tools/sim/stories/after_changes_test.cc` |
 | [A300](A300.md) | 2 | open | A host that has not seen a guest since its snapshot starts it on the base | `test_nor_does_a_host_that_has_not_seen_the_guest_since` in `tests/libvirt/old_definition_stories.py` |
 | [A301](A301.md) | 2 | fixed | A boot script starts a lost guest on an image that it has left | `test_a_script_that_runs_at_boot_does_not_start_it_on_an_image_that_it_has_left` in `tests/libvirt/old_definition_stories.py`; `test_nor_on_any_other_image_until_it_is_forgotten` in `tests/test_libvirt_stale_starts.py` |
+| [A400](A400.md) | 2 | fixed | A judge forgets its only better witness while that one restarts | `LoneWitnessesOfAFleet.BelieveThatPeerThroughARestart` in `tools/sim/stories/lone_witnesses_test.cc` |
+| [A401](A401.md) | 2 | fixed | A reader that joins its host's share skips the drain for a hidden holder | `HiddenHolders.AreDrainedForByAReaderThatJoinsItsHostsShare` in `tools/sim/stories/hidden_holders_test.cc` |
+| [A402](A402.md) | 2 | open | An offer that a hidden host took can be taken again once its ID has an heir | `HiddenTakers.KeepAnOfferTakenThoughTheirIdHasAnHeir` in `tools/sim/open_bugs/hidden_takers_test.cc` |
+| [A404](A404.md) | 2 | fixed | The lease for a vote or a change of disks does not ripen | `Ripening.IsNotSparedTheLeaseForAVote` in `tools/sim/stories/ripening_test.cc` |
+| [A407](A407.md) | 2 | open | With the cache, a short rollback can hide the grant of a host that can write no flag | `HiddenTakers.KeepAGrantThoughTheirFlagsAreHeldUp` in `tools/sim/open_bugs/hidden_takers_test.cc` |
+| [A408](A408.md) | 2 | fixed | A short rollback opens an offer again, after another host has held the lease | `UnripeWrites.OpenNoOfferAgain` in `tools/sim/stories/unripe_writes_test.cc` |
+| [A409](A409.md) | 2 | fixed | A short rollback takes an image disk off a dead reader's share | `UnripeWrites.TakeNoImageDiskOffADeadReadersShare` in `tools/sim/stories/unripe_writes_test.cc` |
 | [A505](A505.md) | 2 | fixed | With the cache, a page that every disk has lost gives a second holder | `PagesLostEverywhere.HideNoLeaseFromASearchOrFromALaterNote` in `tools/sim/stories/pages_lost_everywhere_test.cc`; `Pages.OneThatEveryDiskHasLostHidesNoLease` in `tools/sim/stories/pages_test.cc` |
 | [A507](A507.md) | 2 | fixed | A short rollback erases a definition or a receipt, and nobody notices | `RolledBackWill.GivesNoOldDefinitionOnceTheOtherDiskHasDied`, `RolledBackWill.ListsNoStoppedGuestOnceTheOtherDiskHasDied` in `tools/sim/stories/rolled_back_wills_test.cc` |
 | [A508](A508.md) | 2 | fixed | A host that lacks a disk gives an old list while that disk refuses a member's writes | `FirstSweeps.ReachEveryMemberThoughThatWillsDiskRefusesWrites` in `tools/sim/stories/first_sweeps_test.cc` |
@@ -270,6 +281,10 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K417](K417.md) | 2 | fixed | A guest with local NVRAM is restarted on another host's copy | `test_a_guest_with_local_state_has_none` in `tests/test_libvirt_definitions.py` |
 | [K602](K602.md) | 2 | fixed | A guest with `virsh autostart --once` boots on the image that it had left | `test_nor_on_any_other_image_until_it_is_forgotten` in `tests/test_libvirt_stale_starts.py`; `test_libvirt_does_not_by_itself_start_it_on_an_image_that_it_has_left` in `tests/libvirt/comeback_stories.py` |
 | [K603](K603.md) | 2 | fixed | `env -S`, `runuser` and `setpriv` get a service's command past its refusal | `test_a_command_that_only_asks_a_service_is_refused` in `tests/test_run_endings.py` |
+| [K703](K703.md) | 2 | fixed | A host that boots long after a hidden holder's death does not drain for it | `HiddenHolders.AreDrainedForByAHostThatBootsLongAfterwards`, `HiddenHolders.AreDrainedForAfterALaterGapOrARestart` in `tools/sim/stories/hidden_holders_test.cc` |
+| [K704](K704.md) | 2 | fixed | A hidden holder is drained for only on the disks of its ID's next holder | `HiddenHolders.AreDrainedForThoughTheirIdHasAnHeir`, `HiddenHolders.AreDrainedForByHostsThatLackTheDiskOnWhichTheirJudgeSawThem` in `tools/sim/stories/hidden_holders_test.cc` |
+| [K705](K705.md) | 2 | fixed | A vote drops the wait for a hidden holder | `HiddenHolders.AreDrainedForAfterTheirArrayIsVotedOut` in `tools/sim/stories/hidden_holders_test.cc` |
+| [K706](K706.md) | 2 | fixed | A presenter ignores a hidden host that has taken its offer | `HiddenHolders.MayHaveTakenAnOffer` in `tools/sim/stories/hidden_holders_test.cc` |
 | [K712](K712.md) | 2 | fixed | A lease that names a removed disk is taken over with no drain | `MovedImages.AreDrainedForATakerThatNamesTheirDisk`, `MovedImages.AreDrainedAfterAReader`, `MovedImages.AreDrainedThoughTheDeadHoldersIdIsInUseAgain`, `MovedImages.AreDrainedAfterAHolderIsKilledOnALiveHost`, `RemovedDisks.LeaveAHolderUnmappedThoughOthersGetTheirNumbers` in `tools/sim/stories/moved_images_test.cc`; `DeviceArrays.RuleOutNoDeviceForALeaseWhoseDiskHasLeft` in `src/daemon/holders/device_arrays_test.cc` |
 | [K713](K713.md) | 2 | fixed | `disk replace` misses a guest that starts while the new disk is written | `Plan.TakesNoNewLeaseOnTheOldArray`, `Plan.EndsForAnUnmappedLeaseThatCameAsTheNewDiskWasWritten` in `tools/sim/stories/replacement_plans_test.cc` |
 | [K714](K714.md) | 2 | fixed | A replacement that was called off is finished later, with a stale `--vacated` | `Plan.ShowsInStatusUntilTheOperatorEndsItInItsFirstRound`, `Plan.ThatNoHostHasSeenEndsToo`, `Plan.CanBeEndedWhileTheNewDiskIsWritten`, `Plan.CanBeEndedThoughTheOldDiskIsDown`, `Plan.DoesNotGoByAnOldWordThatTheArrayIsVacated` in `tools/sim/stories/replacement_plans_test.cc` |
@@ -471,6 +486,8 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [A100](A100.md) | 3 | fixed | `tenure run` never ends where /proc is not mounted | `test_a_file_has_its_identity_through_a_bind_mount` in `tests/test_claimed_images.py` |
 | [A101](A101.md) | 3 | fixed | `who PATH` says that nobody has an image that is held | `test_a_name_that_drains_does_not_hide_its_images_holder` in `tests/test_image_paths.py` |
 | [A200](A200.md) | 3 | fixed | A reload with "-" for a dead disk passes its vetting, and kills the daemon | `test_a_reload_with_a_list_that_no_daemon_starts_with_is_refused` in `tests/test_reload_lists.py` |
+| [A403](A403.md) | 3 | fixed | A host disarms with a write in flight to a disk that has left | `Leavers.LetGoOfTheirWritesToDisksThatHaveLeft` in `tools/sim/stories/last_writes_of_leavers_test.cc` |
+| [A405](A405.md) | 3 | open | One silent rollback can let a repair run beside another command on the disks | `HiddenTakers.KeepTheLeaseForARepair` in `tools/sim/open_bugs/hidden_takers_test.cc` |
 | [A500](A500.md) | 3 | fixed | A parked guest is listed as lost after one other host reboots | `Parking.HostsWithSlowClocksNeverSeemToHaveJoinedSince` in `tools/sim/stories/parking_test.cc` |
 | [A501](A501.md) | 3 | fixed | A host that lacks a disk gets no grant, for good, if a sweep's note reached only that disk | `SweepNotes.ReachAHostThatLacksTheOnlyDiskThatTookOne` in `tools/sim/stories/sweep_notes_test.cc` |
 | [A601](A601.md) | 3 | open | If `tenure node` is killed while it waits, the manager does not start in that boot | `node_killed_as_it_waits` in `tools/qemu/nodes.py` |
@@ -892,6 +909,9 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [Z96](Z96.md) | 3 | fixed | A request can go unanswered for over 15 s after its wait has ended | `test_every_request_is_answered_soon_after_its_wait` in `tests/test_past_seeds.py` |
 | [A102](A102.md) | 4 | open | A protected LUN stays read-only after another host has made it a physical volume | `test_and_once_it_is_a_physical_volume` in `tests/test_flag_owner.py` |
 | [A201](A201.md) | 4 | fixed | After `timers set` under a limit of less than 24 s, a plain maintenance is refused | `MaintainedTimers.StayThoughAClaimUnderThemWouldPassTheLimit` in `tools/sim/stories/maintained_timers_test.cc` |
+| [A202](A202.md) | 4 | fixed | If a replacement loses its host and its new disk, the old disk stays out | `Plan.IsTakenBackIfItsHostAndTheNewDiskAreLost` in `tools/sim/stories/replacement_plans_test.cc` |
+| [A204](A204.md) | 4 | open | A change in the number of disks can need the operator after three faults | `JointStep.EndsWithNoOperatorThoughAnOldDiskAndANewOneAreDown`, `JointStep.EndsWithNoOperatorAfterAPowerLossWithAnOldDiskDown` in `tools/sim/open_bugs/stuck_changes_test.cc` |
+| [A205](A205.md) | 4 | fixed | A disk that joins a running cluster does not get its sector size | `test_a_new_disk_gets_the_sector_size_of_the_others` in `tests/test_replace.py` |
 | [A303](A303.md) | 4 | open | A drain can send a guest to a host whose will is full | `test_no_guest_is_sent_to_a_host_whose_will_is_full` in `tests/libvirt/drain_stories.py` |
 | [A304](A304.md) | 4 | open | A drain that is killed just as a migration begins can let another overfill the destination | `test_so_does_one_that_has_yet_to_reach_its_destination` in `tests/libvirt/drain_stories.py` |
 | [A502](A502.md) | 4 | open | Connections that keep breaking in mid-pulse, each within 2 s of the last, get the host reset | `AimedBreaks.ResetNoHost` in `tools/sim/open_bugs/aimed_breaks_test.cc` |
@@ -954,6 +974,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K802](K802.md) | 4 | fixed | After a short stall, Pacemaker does not fence a dead node for 15 minutes | `test_the_agent_lists_the_nodes_through_a_stall` in `tests/test_certain_fences.py` |
 | [K803](K803.md) | 4 | fixed | Two nodes can reset each other | `CertainFences.OfEachOtherResetOnlyOneHost` in `tools/sim/stories/certain_fences_test.cc` |
 | [K804](K804.md) | 4 | fixed | A host of 0.4.1 that boots during `disk add` is let in, and then reset | `AfterAChange.HasBegunNoOlderHostCanJoin` in `tools/sim/stories/after_changes_test.cc` |
+| [K805](K805.md) | 4 | fixed | An array that fails during a cold start delays the first grant by a fence time | `ColdStarts.AwaitNoSweepForAnArrayThatHasStalledMeanwhile` in `tools/sim/stories/cold_stalls_test.cc` |
 | [K811](K811.md) | 4 | open | One array's death stops all grants for as long as a heavy load lasts | `test_the_loss_of_an_array_stops_no_load_that_the_fleet_was_carrying` in `tests/slow/test_fleet_limits.py` |
 | [K812](K812.md) | 4 | open | Beside a dead array, hosts make their own gaps, and a death then stops grants | `test_free_leases_are_granted_while_a_host_is_dead` in `tests/test_dead_arrays.py` |
 | [K813](K813.md) | 4 | open | With one array down and the others under 0.25 s, a failover takes 79 s | `test_a_failover_takes_a_minute_at_most` in `tests/test_dead_arrays.py` |

@@ -83,7 +83,8 @@ class HaHost final : ha::LocalDaemon, ha::Hypervisor {
 
   bool can_start(const std::string& /*kind*/) const override { return true; }
   uint64_t room(uint64_t /*promised*/, uint64_t /*unclaimed*/) const override { return 0; }
-  Task<Result<>> start(std::string lease, uint64_t generation, Definition definition) override {
+  Task<Result<>> start(std::string lease, uint64_t generation, Definition definition,
+                       bool /*is_at_home*/) override {
     const AcquireRequest asked{.lease = lease,
                                .image_disks = ha::set_of(definition.guest.image_disks),
                                .presents = generation};
