@@ -2,9 +2,9 @@
 
 - **Status:** no fix possible
 - **Rank:** 2
-- **Test:** `test_even_if_linux_shows_no_count` in `tests/test_image_writers.py`
+- **Test:** `test_even_if_linux_shows_no_count` in `tests/test_image_writers.py`; `hidden_writers_on_nfs` in `tools/san/hidden_writers.py`
 - **Found by:** the work on [K601](K601.md)
-- **Known issue:** A file on NFS, CephFS, SMB or GFS2 does not wait for a writer that has it only in a socket's queue, in a ring with no descriptor, or in the kernel's own iSCSI target. Keep the holder's own descriptor open until that writer is done, or use a logical volume.
+- **Known issue:** A file on NFS, CephFS, SMB or GFS2 does not wait for a writer that has it only in a socket's queue, in a ring with no descriptor, or in the kernel's own iSCSI target by a path that has changed since. Keep the holder's own descriptor open until that writer is done, or use a logical volume.
 
 ## How it showed
 
@@ -27,6 +27,8 @@ All that Linux shows of the process and the file is the same. To peek into the q
 A BPF program could read the count, but Linux allows that only under the GPL, and the project has no licence.
 
 A ring with no descriptor is alike: its mapping shows, and its files do not. So is a ring on Linux 6.1 whose file has a name of 32 bytes or more, which that kernel does not show, or has been renamed.
+
+The kernel's SCSI target shows each of its files' paths in configfs, and the daemon waits for those. It shows only the path that it was given.
 
 FUSE and OCFS2 have the count, and the daemon asks for it by the file's handle, so a rename, a restart or the holder's user changes nothing.
 

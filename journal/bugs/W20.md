@@ -2,7 +2,7 @@
 
 - **Status:** no fix possible
 - **Rank:** 2
-- **Test:** `HeldWrites.ACheckOutlastsABacklogOnConnectionsThatOnlyImagesUse` in `tools/sim/open_bugs/held_writes_test.cc`; `QueueBound.AHostThatExceedsItDoesNotJoin`, `QueueBound.AHostThatComesToExceedItKeepsItsLeasesAndGetsNoMore` in `tools/sim/stories/queue_bound_test.cc`; `HostQueuesTest.AWritableMountWithDataServersNeedsTheOperatorsWord` in `src/platform/disks/host_queues_test.cc`; `test_a_writable_network_disk_needs_the_operators_word_on_its_queue` in `tests/test_libvirt_guards.py`; `queues_of_images` in `tools/san/queues.py`
+- **Test:** `HeldWrites.ACheckOutlastsABacklogOnConnectionsThatOnlyImagesUse` in `tools/sim/open_bugs/held_writes_test.cc`; `QueueBound.AHostThatExceedsItDoesNotJoin`, `QueueBound.AHostThatComesToExceedItKeepsItsLeasesAndGetsNoMore` in `tools/sim/stories/queue_bound_test.cc`; `HostQueuesTest.AWritableMountWithDataServersNeedsTheOperatorsWord` in `src/platform/disks/host_queues_test.cc`; `test_a_writable_network_disk_needs_the_operators_word_on_its_queue` in `tests/test_libvirt_guards.py`; `queues_of_images`, `network_disks_of_commands` in `tools/san/queues.py`
 - **Found by:** the fix of W17
 - **Known issue:** On a slow array that serves hosts by turns, a dead host's writes can land after a takeover if it had more in flight than `--queue`: on a program's own client that `uncounted_queue` leaves out, or on connections that were added just before it died.
 
@@ -17,7 +17,7 @@ In the simulator, a host dies with 1,024 writes queued on connections that nobod
 ## What was fixed
 
 The header has [one bound](../../docs/dev/safety.md#the-queue-bound), which every check outlasts, so nothing has to reach the checking host. The depths in records, filters, marks and sealed headers are gone.
-A host that exceeds it is refused at the join and at each grant. Guests' network disks and pNFS are refused unless the operator gives their depth.
+A host that exceeds it is refused at the join and at each grant. Guests' network disks and pNFS are refused unless the operator gives their depth. So is a network disk that a command or a program names as its image, outside a lab.
 
 | Default for the bound | Rounds of a check, on two iSCSI sessions | Stock Fibre Channel and NVMe hosts |
 | --- | --- | --- |

@@ -25,6 +25,7 @@ Daemon::Daemon(EventLoop& loop, OwnDisks& disks, Watchdog& watchdog, const NodeC
     if (protector_) protector_->set_lock_disks(disks_.routes().addresses);
   });
   host_.rescuers().set_socket(restarting_.heritage.socket);
+  host_.image_finder().set_network_disks_counted(disks.has_uncounted_queue());
   host_.image_finder().set_rule_for_names(rule_for_names(config));
 }
 

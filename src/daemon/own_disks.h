@@ -30,6 +30,7 @@ class OwnDisks {
 
   DiskPlaces& places() { return *places_; }
   const LockDisks& addresses() const { return addresses_; }
+  bool has_uncounted_queue() const { return settings_.uncounted_queue.has_value(); }
   const Routes& routes() const { return routes_; }
   void check_sessions(size_t disk, std::function<void(bool)> done) {
     const std::string address = (*places_)[disk].address();

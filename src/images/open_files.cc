@@ -130,6 +130,39 @@ void add_mappings(const procfs::Folder& folder, std::vector<OpenImage>& images) 
   }
 }
 
+std::vector<Served> writable_loops() {
+  std::vector<Served> loops;
+  for (const fs::path& folder : procfs::listing_of("/sys/block")) {
+    if (!folder.filename().native().starts_with("loop")) continue;
+    std::string file = procfs::text_of(folder / "loop/backing_file");
+    if (file.empty() || procfs::text_of(folder / "ro") == "1\n") continue;
+    file.pop_back();
+    const std::string device = "/dev" / folder.filename();
+    loops.push_back({device, files_by_path::behind_loop(device, file)});
+  }
+  return loops;
+}
+
+// The target has its file open for writing for as long as the LUN exists. A line of its `info` is
+// "TCM FILEIO ID: 0        File: /pool/vm  Size: 1048576  Mode: O_DSYNC".
+std::vector<Served> files_of_luns() {
+  constexpr std::string_view kBefore = " File: ";
+  std::vector<Served> luns;
+  for (const fs::path& adapter : procfs::listing_of("/sys/kernel/config/target/core")) {
+    if (!adapter.filename().native().starts_with("fileio_")) continue;
+    for (const fs::path& lun : procfs::listing_of(adapter)) {
+      const std::string info =
+          lun.filename().native().starts_with("hba_") ? "" : procfs::text_of(lun / "info");
+      const size_t start = info.find(kBefore);
+      if (start == std::string::npos) continue;
+      const std::string rest = info.substr(start + kBefore.size());
+      luns.push_back({"the SCSI target's LUN " + lun.filename().native(),
+                      files_by_path::seen_by(getpid(), rest.substr(0, rest.rfind("  Size: ")))});
+    }
+  }
+  return luns;
+}
+
 }  // namespace
 
 std::optional<OpenImage> behind(const fs::path& link) {
@@ -151,17 +184,10 @@ std::vector<OpenImage> writable_in(pid_t pid) {
   return images;
 }
 
-std::vector<Loop> writable_loops() {
-  std::vector<Loop> loops;
-  for (const fs::path& folder : procfs::listing_of("/sys/block")) {
-    if (!folder.filename().native().starts_with("loop")) continue;
-    std::string file = procfs::text_of(folder / "loop/backing_file");
-    if (file.empty() || procfs::text_of(folder / "ro") == "1\n") continue;
-    file.pop_back();
-    const std::string device = "/dev" / folder.filename();
-    loops.push_back({device, files_by_path::behind_loop(device, file)});
-  }
-  return loops;
+std::vector<Served> served_by_kernel() {
+  std::vector<Served> all = writable_loops();
+  std::ranges::move(files_of_luns(), std::back_inserter(all));
+  return all;
 }
 
 }  // namespace open_files

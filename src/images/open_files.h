@@ -3,7 +3,7 @@
 // What has a file or a block device open on this host, as far as /proc and sysfs show it.
 //
 // They do not show what is in a socket's queue, the files of a ring that has no descriptor, or what
-// the kernel serves to others, as nfsd does. See write_count.h for those.
+// nfsd serves to others. See write_count.h for those.
 //
 // These calls block, and throw as procfs::text_of does. They ask a file server only as in
 // files_by_path.h.
@@ -45,11 +45,12 @@ std::optional<OpenImage> behind(const std::filesystem::path& link);
 // registered with an io_uring ring. A ring does not show how those were opened, so all count.
 std::vector<OpenImage> writable_in(pid_t pid);
 
-struct Loop {
-  std::string device;  // Its path.
+// A file that is behind a writable loop device, or a LUN of the kernel's own SCSI target.
+struct Served {
+  std::string by;  // The device's path, or the LUN's name.
   OpenImage file;
 };
-std::vector<Loop> writable_loops();
+std::vector<Served> served_by_kernel();
 
 }  // namespace open_files
 }  // namespace tenure

@@ -24,7 +24,7 @@ def life_of_a_group(cluster: Cluster) -> str:
     alpha.run("lvchange -an shared/one")
     beta.run("lvchange -aey shared/one")
     expect_refusal(alpha, "lvchange -asy shared/one")
-    expect_refusal(alpha, f"tenure run --image {LUNS[1]} -- true", "beta")
+    expect_refusal(alpha, f"tenure run --image {LUNS[1]} --image-disk 1 -- true", "beta")
 
     beta.run("lvcreate -s -n copy -L 4M shared/one; lvremove -y shared/copy\n"
              "lvcreate -T -L 16M shared/pool; lvcreate -V 8M -n thin shared/pool\n"

@@ -14,6 +14,12 @@ source=$(findmnt -no SOURCE /srv/images | cut -d: -f1):/srv/images; umount /srv/
 mount -t nfs -o vers=3,nolock $source /srv/images
 mount --mkdir -t nfs -o vers=3,nolock,nosharecache $source /mnt/again
 """
+SERVE_AS_A_LUN = f"""
+modprobe -a configfs target_core_file; systemctl start sys-kernel-config.mount
+lun=/sys/kernel/config/target/core/fileio_0/hidden; mkdir -p $lun
+echo fd_dev_name={IMAGE},fd_dev_size=1048576 > $lun/control; echo 1 > $lun/enable
+echo; cat; rmdir $lun
+"""
 
 
 def hidden_writers_on_nfs(san: San) -> str:
@@ -27,7 +33,8 @@ def hidden_writers_on_nfs(san: San) -> str:
     hide = "python3 " + san.share("hide.py", (ROOT / "tests/hidden_writers.py").read_text())
     alpha.run(f"truncate -s 1M {IMAGE}")
     loop = f"d=$(losetup -f --show {IMAGE}); echo; cat; losetup -d $d"
-    writers = [f"{hide} {IMAGE} ring", f"{hide} {IMAGE} thread", f"{hide} {ELSEWHERE} ring", loop]
+    writers = [f"{hide} {IMAGE} ring", f"{hide} {IMAGE} thread", f"{hide} {ELSEWHERE} ring", loop,
+               SERVE_AS_A_LUN]
     for number, writer in enumerate(writers):
         script = san.share(f"writer{number}", (
             f"until [ -e /run/end{number} ]; do sleep 1; done | ({writer}) >/run/ready{number}"))

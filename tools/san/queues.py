@@ -40,6 +40,20 @@ def queues_of_images(san: San) -> str:
     return "each session and mount counted for its own array, and the host was granted no more"
 
 
+def network_disks_of_commands(san: San) -> str:
+    """R104 and W20."""
+    [host] = san.boot(ISCSI, hosts=1)
+    host.join()
+    ways = [f"tenure {way} --image nbd://10.9.9.9/vm --wait 60" for way in ("run", "elect job")]
+    for way in ways:
+        expect_text("[image_disks]", host.attempt(f"{way} -- true").output)
+        expect_text("uncounted_queue", host.attempt(f"{way} --image-disk 0 -- true").output)
+    host.run(f"sed -i '1i uncounted_queue = 16' {SETTINGS}; systemctl reload tenured")
+    for way in ways:
+        host.run(f"{way} --image-disk 0 -- true")
+    return "each was refused until its array and its queue were given"
+
+
 def nfs_with_default_slots(san: San) -> str:
     """The setting has been lowered since the mount was made."""
     [host] = san.boot(ISCSI, nfs=True, hosts=1)
@@ -96,5 +110,6 @@ def queues_beside_disks_on_nbd(san: San) -> str:
     return "iSCSI, the kernel's NBD client, a container's NFS mount and SMB were all counted"
 
 
-STORIES = [queues_of_images, nfs_with_default_slots, idle_nfs_with_default_slots,
+STORIES = [queues_of_images, network_disks_of_commands,
+           nfs_with_default_slots, idle_nfs_with_default_slots,
            queues_beside_disks_on_nbd]

@@ -75,15 +75,15 @@ void look_at_all(std::vector<Search>& searches) {
   }
 }
 
-// Those on a device count among its ImageDevices instead.
-void look_at_loops(std::vector<Search>& searches) {
+// A loop device on a device counts among its ImageDevices instead.
+void look_at_the_kernel(std::vector<Search>& searches) {
   const auto is_for_a_file = [](const Search& search) {
     return search.is_open() && !search.devices;
   };
   if (std::ranges::none_of(searches, is_for_a_file)) return;
-  for (const auto& [device, file] : open_files::writable_loops()) {
+  for (const auto& [server, file] : open_files::served_by_kernel()) {
     for (Search& search : searches) {
-      if (is_for_a_file(search) && search.is_for(file)) search.writer = device;
+      if (is_for_a_file(search) && search.is_for(file)) search.writer = server;
     }
   }
 }
@@ -102,7 +102,7 @@ std::optional<std::vector<std::string>> find(const std::vector<ImageWriters::Que
   // A walk is no snapshot. During the first, a writer may fork and exit, or hand its descriptor to
   // a process that has been looked at.
   for (int pass = 0; pass < 2 && !are_over(searches); ++pass) look_at_all(searches);
-  look_at_loops(searches);
+  look_at_the_kernel(searches);
   std::vector<std::string> writers;
   std::ranges::transform(searches, std::back_inserter(writers), &Search::writer);
   return writers;

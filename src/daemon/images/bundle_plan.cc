@@ -27,8 +27,34 @@ bool can_go_by_name(const WantedLease& lease, const Storage& storage) {
          (has_no_image || storage.local || image.kind == Location::Kind::kDevice);
 }
 
+std::string explain_no_disk(const Storage& storage) {
+  if (storage.arrays.empty()) {
+    return "nothing shows which array has it, so a takeover might not wait for its writes. Say "
+           "which of Tenure's disks is on that array, under [image_disks] in tenure.toml";
+  }
+  return fmt::format(
+      "none of Tenure's disks is seen on its array, {}, so no takeover would wait for its "
+      "writes. If one is there after all, say which, under [image_disks] in tenure.toml",
+      fmt::join(storage.arrays.front(), " or "));
+}
+
+// As a guest is refused. A lab's drives and folders stand for arrays that nothing shows.
+Result<> check_drained(const AcquireRequest& request, const ImageFinder::Found& image,
+                       const ImageFinder& finder) {
+  if (request.shared || request.presents != 0 || request.image_disks == DiskSet() ||
+      image.storage.local || image.location.path.empty())
+    return {};
+  if (!request.image_disks) return failure("{}", explain_no_disk(image.storage));
+  if (image.location.kind != Location::Kind::kAddress || finder.are_network_disks_counted())
+    return {};
+  return failure(
+      "it is on a program's own connection, whose requests cannot be counted, so a takeover might "
+      "not outlast them. Attach it to the host, or set uncounted_queue in tenure.toml");
+}
+
 // The lease that the client hears of.
-Result<AcquireRequest> first_of(const WantedLease& lease, const ImageFinder::Found& image) {
+Result<AcquireRequest> first_of(const WantedLease& lease, const ImageFinder::Found& image,
+                                const ImageFinder& finder) {
   AcquireRequest request = lease.request;
   // A presenter goes on with a grant that there is already.
   if (!image.unseen.empty() && request.presents == 0) return failure("{}", image.unseen);
@@ -47,15 +73,15 @@ Result<AcquireRequest> first_of(const WantedLease& lease, const ImageFinder::Fou
   // An array that is seen to have the image counts, whatever else the request or the map names.
   if (image.disks && request.image_disks != DiskSet())
     request.image_disks = request.image_disks.value_or(DiskSet()) | *image.disks;
+  if (!finder.is_in_a_lab()) {
+    if (Result<> drained = check_drained(request, image, finder); !drained)
+      return failure("{}", drained.error());
+  }
   if (lease.naming == Naming::kBoth) return request;
 
   if (image.is_mounted && !request.shared) return failure("this host has it mounted");
-  if (!request.image_disks && !request.shared && !storage.arrays.empty()) {
-    return failure(
-        "none of Tenure's disks is seen on its array, {}, so no takeover would wait for its "
-        "writes. If one is there after all, say which, under [image_disks] in tenure.toml",
-        fmt::join(storage.arrays.front(), " or "));
-  }
+  if (!request.image_disks && !request.shared && !storage.arrays.empty())
+    return failure("{}", explain_no_disk(storage));
   request.lease = lease_of_identity(storage.identity);
   if (!request.shared && request.value.empty())
     request.value = ImageLabel{lease.location.path}.as_value();
@@ -110,7 +136,8 @@ void add_gates(BundlePlan& plan) {
 }  // namespace
 
 tl::expected<BundlePlan, Together::Refusal> plan_bundles(
-    const std::vector<WantedLease>& leases, const std::vector<ImageFinder::Found>& images) {
+    const std::vector<WantedLease>& leases, const std::vector<ImageFinder::Found>& images,
+    const ImageFinder& finder) {
   const auto refuse = [](size_t index, std::string why) {
     return tl::make_unexpected(Together::Refusal{index, refused(std::move(why))});
   };
@@ -118,7 +145,7 @@ tl::expected<BundlePlan, Together::Refusal> plan_bundles(
   BundlePlan plan{.images = images};
   std::map<std::string, size_t> places;
   for (size_t index = 0; index < leases.size(); ++index) {
-    Result<AcquireRequest> first = first_of(leases[index], images[index]);
+    Result<AcquireRequest> first = first_of(leases[index], images[index], finder);
     if (!first) return refuse(index, first.error());
     if (!places.emplace(first->lease, index).second) return refuse(index, kTwice);
     plan.parts.push_back({std::move(*first), index});

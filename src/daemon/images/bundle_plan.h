@@ -50,6 +50,7 @@ struct BundlePlan {
 };
 
 tl::expected<BundlePlan, Together::Refusal> plan_bundles(
-    const std::vector<WantedLease>& leases, const std::vector<ImageFinder::Found>& images);
+    const std::vector<WantedLease>& leases, const std::vector<ImageFinder::Found>& images,
+    const ImageFinder& finder);
 
 }  // namespace tenure

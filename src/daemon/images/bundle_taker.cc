@@ -185,7 +185,7 @@ Task<> BundleTaker::serve(Shared call, std::function<void(Outcome)> done) {
   Refused refusal;
   for (std::vector<ImageFinder::Found> images = co_await find_images(call); !call->cancelled;) {
     const Time found = scheduler_.now();
-    Outcome plan = plan_bundles(call->order.leases, images);
+    Outcome plan = plan_bundles(call->order.leases, images, finder_);
     if (!plan) co_return done(std::move(plan));
     call->plan = std::move(*plan);
     for (size_t place = 0; place < call->plan.bundles.size(); ++place) {

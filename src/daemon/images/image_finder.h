@@ -38,6 +38,10 @@ class ImageFinder {
         readers_(io, {.threads = 64, .later = 32}) {}
 
   void set_names(ImageNames names) { names_ = std::move(names); }
+  // Whether the operator has given `uncounted_queue`.
+  void set_network_disks_counted(bool are_counted) { are_network_disks_counted_ = are_counted; }
+  bool are_network_disks_counted() const { return are_network_disks_counted_; }
+  bool is_in_a_lab() const { return uncarried_ == Uncarried::kTrustedInALab; }
   void set_rule_for_names(Uncarried uncarried) { uncarried_ = uncarried; }
 
   // Returns a call that withdraws the work if it has not begun. Otherwise `done` still runs.
@@ -63,6 +67,7 @@ class ImageFinder {
   LockDisks lock_disks_;
   ImageNames names_;
   Uncarried uncarried_ = Uncarried::kRefused;
+  bool are_network_disks_counted_ = false;
   IoThreads threads_;
   IoThreads readers_;  // Apart, so that stalled storage holds up no other image.
 };
