@@ -18,10 +18,11 @@ Linux does not look at the flag when it turns swap on, nor when it writes a page
 
 Nothing turns it on by itself now: the udev rule tells systemd that a protected device with a swap header is not ready. The doctor fails if swap is on there.
 
-`swapon` by hand still works, with `-a` too. Linux refuses it only for a device that somebody has claimed, or whose table is read-only.
+`swapon` by hand still works, with `-a` too. Linux refuses it only for a device that it cannot open for writing, or that somebody has claimed. None of these was built:
 
 | Left to try | What stands in its way |
 | --- | --- |
+| A device program on the root cgroup refuses to open it for writing | It goes by the device's number, which passes to the next volume before udev hears of that. It would judge every open on the host. |
 | A process claims each idle device that has a swap header | `lvchange -an` and `lvremove` would find the volume busy, and the claim would end with that process. |
 | Load an idle volume's table read-only | LVM takes that for a damaged volume, and a plain LUN has no table. |
 | The daemon polls `/proc/swaps`, and turns it off | Pages may have been written by then. |

@@ -24,6 +24,7 @@ The grant has multipathd reconfigure, and then load the map until it is writable
 ## What is left
 
 The two together. Tenure could delete the offline path, but nothing would add it again when it came back. To mend the map while it is idle, as soon as udev sees the read-only load, was not tried.
+It would not help if the path were offline first, and each load brings another event, so a LUN that its array has write-protected would be mended without end.
 
 ## Cost
 
