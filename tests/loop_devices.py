@@ -1,6 +1,7 @@
 """Loop devices that a test makes, as the hosts' LUNs."""
 
 import contextlib
+import fcntl
 import subprocess
 
 
@@ -11,8 +12,12 @@ def without_old_flag(device):
 
 
 def attach_loop(file, *options):
-    return without_old_flag(subprocess.check_output(
-        ["losetup", "--find", "--show", *options, file], text=True).strip())
+    """One at a time: a losetup that loses the race for a device keeps it open for writing for a
+    while, and passes for its writer."""
+    with open("/dev/loop-control") as control:
+        fcntl.flock(control, fcntl.LOCK_EX)
+        device = subprocess.check_output(["losetup", "--find", "--show", *options, file], text=True)
+    return without_old_flag(device.strip())
 
 
 @contextlib.contextmanager
