@@ -5,7 +5,7 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from libvirtd_files import automatic, automatic_name, disk
+from libvirtd_files import Guard, automatic, automatic_name, disk
 from loop_devices import loop_device
 from small_cluster import PATIENCE, eventually
 from test_libvirt_guests import AUTOMATIC, driver, image, libvirtd  # noqa: F401
@@ -54,6 +54,42 @@ def test_a_files_lease_outlasts_it(cluster, hosts, filer, driver, path, end):
             return expect_to_outlast(writer, hosts, automatic_name(path))
     guest.destroy()
     expect_to_outlast(writer, hosts, automatic_name(path))
+
+
+@pytest.fixture
+def guest(filer, driver, path):
+    filer.configure(driver=AUTOMATIC)
+    qemu = filer.start("vm", disk(path))
+    qemu.toggle(path)
+    return qemu, driver(qemu, automatic(path))
+
+
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_the_guest_does_not_migrate_beside_it(cluster, hosts, guest, path, is_paused):
+    """A302."""
+    qemu, driven = guest
+    if is_paused:
+        driven.pause()
+        qemu.save("paused")
+    writer = start_writer(cluster, path)
+    refusal = Guard(hosts[0], "leave", "vm").refusal
+    assert f"process {writer.pid} has one of its images open" in str(refusal)
+    writer.communicate("\n")
+    assert Guard(hosts[0], "leave", "vm").refusal is None
+
+
+@pytest.mark.xfail(strict=True, reason="A306", raises=pytest.fail.Exception)
+def test_nor_beside_one_that_comes_during_the_migration(cluster, hosts, guest, path):
+    qemu, driven = guest
+    assert Guard(hosts[0], "leave", "vm").refusal is None
+    start_writer(cluster, path)
+    qemu.save("paused", "migration out", reason="migration")
+    driven.pause()
+    try:
+        eventually(lambda: hosts[0].status(automatic_name(path))["leases"][0]["offered"])
+    except AssertionError:
+        return
+    pytest.fail("the image is on offer beside its writer")
 
 
 @needs_root

@@ -69,7 +69,8 @@ class Proxy {
   // For a QEMU that is about to migrate. `images` are all that it writes and another host can
   // reach. It drains their disks now, so that the next offer_all() need not: if no write fails
   // meanwhile, the offers open as soon as QEMU has unlocked its images, and are *clean*. A failure
-  // says why they may not be, and does no harm.
+  // says why they may not be, and does no harm. But kBusy says that something else on this host has
+  // one of its images open for writing, so it must not leave.
   Expected<> prepare_to_leave(const std::vector<std::string>& images,
                               std::chrono::microseconds wait) const;
   // A hold() that needs no drain after a clean offer. The caller must know that the giver has not

@@ -21,7 +21,7 @@ Two things failed on the way. The lease of a console's log stayed for as long as
 
 The files go in a field of their own, since a daemon of 0.4.1 would take them for devices.
 
-As with the count, nothing waits at a handover, in a revert, or for an image that QEMU itself still has open for writing as it is unplugged. A guest that started under 0.4.1 has its files searched only after its next pause or migration.
+[A302](A302.md) refuses a migration beside a writer. As with the count, nothing waits at the handover itself ([A306](A306.md)), in a revert, or for an image that QEMU itself still has open for writing as it is unplugged. A guest that started under 0.4.1 has its files searched only after its next pause or migration.
 
 ## Cost
 

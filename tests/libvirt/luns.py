@@ -29,7 +29,7 @@ class Lun:
         node = subprocess.check_output(attach, text=True).strip()
         # The number keeps a flag that its last user left, as a daemon does that is killed.
         subprocess.run(["blockdev", "--setrw", node], check=True)
-        device = os.open(node, os.O_RDWR | os.O_SYNC)
+        device = os.open(node, os.O_RDONLY)
         self._open.append(device)
         subprocess.run(["losetup", "--detach", node], check=True)
         number = os.fstat(device).st_rdev
@@ -74,7 +74,11 @@ class Lun:
         return os.pread(self._devices[host], 512, offset)
 
     def write(self, host, offset, data):
-        os.pwrite(self._devices[host], data, offset)
+        device = os.open(f"/proc/self/fd/{self._devices[host]}", os.O_WRONLY | os.O_SYNC)
+        try:
+            os.pwrite(device, data, offset)
+        finally:
+            os.close(device)
 
     def sectors_written(self, host):
         os.fsync(self._devices[host])

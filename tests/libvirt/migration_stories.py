@@ -290,3 +290,15 @@ def test_a_source_whose_offer_was_used_up_resumes_once_its_lease_is_plugged_in(d
     lockspace, key = site.vm_lease.split("/")
     alpha.virsh("attach-device", "vm", xml=lease(key).replace("guests", lockspace))
     alpha.virsh("resume", "vm")
+
+
+@with_automatic_leases
+def test_a_guest_does_not_migrate_while_another_process_may_write_its_image(defined_site):
+    """A302."""
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    start(site, alpha)
+    with alpha.open_for_writing(site.boot):
+        assert "open for writing" in alpha.refusal(*migration(beta))
+    alpha.virsh(*migration(beta))
+    site.boot.await_writes(beta)

@@ -46,6 +46,7 @@ struct Search {
 
   ImageWriters::File file;
   std::optional<ImageDevices> devices;
+  pid_t but = 0;
   std::string writer;
 };
 
@@ -58,7 +59,7 @@ std::vector<Search> look_at(std::vector<Search> searches, const std::vector<pid_
     if (are_over(searches)) break;
     for (const OpenImage& open : open_files::writable_in(pid)) {
       for (Search& search : searches) {
-        if (search.is_open() && search.is_for(open))
+        if (search.is_open() && pid != search.but && search.is_for(open))
           search.writer = fmt::format("{}{}", kProcess, pid);
       }
     }
@@ -96,7 +97,7 @@ std::optional<std::vector<std::string>> find(const std::vector<ImageWriters::Que
     std::optional<ImageDevices> devices = ImageDevices::of({query.device});
     if (devices && devices->are_closed() && !ImageDevices::has_other_ways(query.device.number))
       devices.reset();
-    searches.push_back({query.file, std::move(devices)});
+    searches.push_back({query.file, std::move(devices), query.but});
   }
   searches = look_at(std::move(searches), suspects);
   // A walk is no snapshot. During the first, a writer may fork and exit, or hand its descriptor to

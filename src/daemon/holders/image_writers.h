@@ -35,6 +35,7 @@ class ImageWriters {
     BlockDevice device;
     File file;
     CountedFile counted;  // Its handle may be empty.
+    pid_t but = 0;        // A process that is passed over. A count could not leave it out.
   };
   // Hears of each writer that is waited for, such as "process 7", and then of an empty one.
   using Report = std::function<void(const std::string&)>;

@@ -44,7 +44,7 @@ class Ward {
        std::unique_ptr<Peer> peer, std::function<void()> idle, std::string account = "");
 
   Peer& peer() { return *peer_; }
-  bool is_idle() const { return leases_.empty() && !hold_ && released_.empty(); }
+  bool is_idle() const { return leases_.empty() && !hold_ && released_.empty() && leavings_ == 0; }
   // It leaves out what a hold has taken and may yet give back.
   std::vector<Holding> holdings() const;
 
@@ -175,6 +175,8 @@ class Ward {
   Duration givers_extra() const { return host_.drain().value_or(kMostDrain) - kDrain; }
   bool has_drained(const Lease& lease, Time since);
   void open_drained_offers();
+  Task<> leave_if_alone(std::vector<Location> images, Duration wait, Answer answer);
+  void begin_departure(std::vector<Location> images, Duration wait, const Answer& answer);
   void open_clean_offers(Time looked);
   void forget_departure(const std::string& why);
   void check_beside_giver();
@@ -193,6 +195,7 @@ class Ward {
   Task<> close_device(std::shared_ptr<Device> device);
   Task<> await_writes(DiskSet image_disks, std::vector<BlockDevice> images, Delay explain);
   Task<> outwait_other_writers(ImageWriters::Query image, DiskSet image_disks, Delay explain);
+  Task<std::string> find_other_writer();
   Task<> close_after_writes(std::string name, std::function<void()> done);
   void log_grant(const std::string& name, bool resumed);
   void give_up(const std::string& name, const std::function<void()>& done);
@@ -223,6 +226,7 @@ class Ward {
   std::map<BlockDevice, std::shared_ptr<Device>> devices_;
   Signal closed_{loop_.scheduler()};
   std::optional<OpenHold> hold_;
+  size_t leavings_ = 0;  // Calls of leave_if_alone.
   std::optional<Departure> departure_;
   std::deque<std::function<void()>> changes_;
   bool gone_ = false;

@@ -114,6 +114,27 @@ Task<> Ward::await_writes(DiskSet image_disks, std::vector<BlockDevice> images, 
                                 [&](auto done) { peer_->on_writes_ended(scope, done, explain); });
 }
 
+// Of an image that the ward holds alone. Empty if there is none.
+Task<std::string> Ward::find_other_writer() {
+  std::string found;
+  const auto search = [&](ImageWriters::Query image) -> Task<> {
+    const auto searching = std::make_shared<bool>();
+    const std::string writer = co_await await_callback<std::string>(
+        loop_.scheduler(), [&](auto done) { peer_->await_image_writers(image, searching, done); });
+    if (!writer.empty()) found = writer;
+  };
+  std::vector<Task<>> searches;
+  for (const auto& [name, lease] : leases_) {
+    if (writes_file(lease)) {
+      searches.push_back(search({.file = lease.guarded.file, .but = peer_->pid()}));
+    } else if (writes_device(name, lease) && !lease.shared) {
+      searches.push_back(search({.device = lease.guarded.device, .but = peer_->pid()}));
+    }
+  }
+  co_await run_together(loop_.scheduler(), std::move(searches));
+  co_return found;
+}
+
 // A backup job, say, may have opened the image beside the guest. Nobody vouches for its writes, so
 // this also waits for all that it can have left in the kernel for those arrays.
 Task<> Ward::outwait_other_writers(ImageWriters::Query image, DiskSet image_disks, Delay explain) {

@@ -62,6 +62,25 @@ void Ward::open_drained_offers() {
 }
 
 void Ward::prepare_to_leave(std::vector<Location> images, Duration wait, const Answer& answer) {
+  tasks_.spawn(leave_if_alone(std::move(images), wait, answer));
+}
+
+// Another writer would go on here while the guest wrote at its destination.
+Task<> Ward::leave_if_alone(std::vector<Location> images, Duration wait, Answer answer) {
+  const Time deadline = loop_.now() + wait;
+  ++leavings_;
+  const std::string writer = co_await find_other_writer();
+  --leavings_;
+  if (writer.empty()) {
+    begin_departure(std::move(images), deadline - loop_.now(), answer);
+  } else {
+    answer(tl::make_unexpected(
+        Error{ErrorCode::kBusy, writer + " has one of its images open for writing"}));
+  }
+  if (is_idle()) idle_();
+}
+
+void Ward::begin_departure(std::vector<Location> images, Duration wait, const Answer& answer) {
   forget_departure("it prepares to leave again");
   DiskSet image_disks;
   for (const auto& [name, lease] : leases_) {

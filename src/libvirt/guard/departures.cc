@@ -17,13 +17,18 @@ namespace {
 // The guest runs meanwhile. A drain that takes longer goes on beside the copy of its memory.
 constexpr std::chrono::seconds kWaitForDrain{10};
 
-// If this fails, the migration drains at its switch, and the daemon's log says why.
-void prepare_clean_offers(const GuestStatus& guest, const Settings& settings) {
+// It fails only if the guest must stay. After any other trouble the migration drains at its switch,
+// and the daemon's log says why.
+Result<> prepare_to_leave(const GuestStatus& guest, const Settings& settings) {
   std::vector<std::string> images;
   for (const GuestStatus::Disk& disk : all_written(guest, settings)) {
     if (disk.path.empty() || !settings.storage_of(disk.path).local) images.push_back(disk.image());
   }
-  (void)Proxy(guest.pid).prepare_to_leave(images, kWaitForDrain);
+  // A guest that is paused has made its offers already.
+  const auto wait = guest.state == "running" ? kWaitForDrain : std::chrono::seconds();
+  const Expected<> ready = Proxy(guest.pid).prepare_to_leave(images, wait);
+  if (ready || ready.error().code != ErrorCode::kBusy) return {};
+  return failure("{}, and would go on beside its next host", ready.error().message);
 }
 
 // The mark would not follow it, so its shutdown would then end it for good.
@@ -42,7 +47,7 @@ Result<> check_may_leave(const std::string& name) {
   const FileDescriptor turn = libvirtd.take_turn(name);  // The hook may be changing leases.
   const std::optional<GuestStatus> guest = libvirtd.status(name);
   if (!settings.locking || !guest || guest->is_leaving()) return {};
-  if (guest->state == "running") prepare_clean_offers(*guest, settings);
+  if (Result<> ready = prepare_to_leave(*guest, settings); !ready) return ready;
   if (is_being_parked(*guest)) {
     return failure("the guest is being parked. If it is to run on, run tenure lost --forget {}",
                    guest_lease(*guest));
