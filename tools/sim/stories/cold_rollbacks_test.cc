@@ -102,7 +102,7 @@ TEST(JoinerRollbacks, HideNoHostThatJoinedBesideAPeerWhichHasLeft) {
   cluster.hide(kWitness, {kC});
   cluster.hide(kRival, {kB});
   // It waits for the verdict on the witness's ID.
-  cluster.world.start(kRival, {.host_id = *cluster.id_of(kWitness)});
+  cluster.world.start(kRival, {.host_id = cluster.id_of(kWitness)});
   cluster.wait(10s);
 
   const Storage old = cluster.contents(kA);
