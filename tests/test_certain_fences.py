@@ -4,6 +4,7 @@ tools/sim/stories/certain_fences_test.cc has the rules, and tests/managers the r
 """
 
 import os
+import shutil
 import signal
 import subprocess
 import time
@@ -111,6 +112,16 @@ def test_a_node_keeps_its_name_until_it_has_left_cleanly(bin_dir, tmp_path):
         assert lab.run(0, "tenure", "fence", "host-1", "--certain", "--no-order").returncode == 2
 
 
+def test_a_copy_of_a_nodes_disk_has_its_own_name(bin_dir, tmp_path):
+    with LiveCluster(bin_dir, tmp_path, hosts=2, keeps_state=True) as lab:
+        enlist(lab, 0)
+        lab.do("stop_host", hosts=[1])
+        lab.wait_for("down", host=1)
+        shutil.copy(lab.out / "cluster/host0/state/node-name", lab.out / "cluster/host1/state")
+        lab.do("start_host", hosts=[1])
+        assert '"host-1"' in lab.spawn(1, "tenure", "node", "--trial-watchdog").stdout.readline()
+
+
 def test_a_node_that_waits_outlasts_its_daemon(cluster):
     """K792. systemd would drop the manager's start with it."""
     cluster.format()
@@ -128,6 +139,16 @@ def test_a_node_that_waits_outlasts_its_daemon(cluster):
     for server in cluster.servers.values():
         server.send_signal(signal.SIGCONT)
     assert "has its node lease" in node.stdout.readline()
+
+
+def test_so_does_one_whose_lease_has_yet_to_be_listed(bin_dir, tmp_path):
+    with LiveCluster(bin_dir, tmp_path, hosts=1, timers="default") as lab:
+        lab.do("slow", disks="all", latency_ms=400, for_=15)
+        node = lab.spawn(0, "timeout", "120", "tenure", "node", "--trial-watchdog")
+        wait_until(lambda: "held" in lab.run(0, "tenure", "who", "tenure-node/host-0").stdout,
+                   "the grant")
+        lab.do("kill_daemon", hosts=[0], for_=4)
+        assert "has its node lease" in node.stdout.readline()
 
 
 def test_the_agent_lists_the_nodes_through_a_stall(bin_dir, tmp_path):

@@ -217,15 +217,15 @@ def test_a_call_that_fails_or_ends_late_counts_as_an_outage(program, monkeypatch
     monkeypatch.setattr(program.kubernetes.config, "load_kube_config", lambda _: None)
     monkeypatch.setattr(program, "time", types.SimpleNamespace(monotonic=lambda: now))
     api = program.Api("unread")
-    api._call(answer, 1)
+    api._call(answer, 11)
     with pytest.raises(program.ApiException):
-        api._call(answer, 1, program.CONFLICT)
+        api._call(answer, 1, 403)
     assert api.troubled_at < 0
     api._call(answer, 65)
-    assert api.troubled_at == 67
+    assert api.troubled_at == 77
     with pytest.raises(program.ApiException):
         api._call(answer, 1, 500)
-    assert api.troubled_at == 68
+    assert api.troubled_at == 78
 
 
 def test_admission_asks_again_while_tenure_cannot_say(program, monkeypatch):

@@ -17,7 +17,7 @@ class Guard {
   Guard(const Guard&) = delete;
   Guard& operator=(const Guard&) = delete;
   // It does nothing if the grant has been released, and closes it if it is on offer. Of several
-  // shares of one lease, a thread releases or offers that of its innermost Guard.
+  // shares of one lease, a thread releases or offers the newest that it took.
   ~Guard();
 
   // Says that every write has been acknowledged, and that none follows. It spares the drain, unless

@@ -4,7 +4,7 @@
 - **Rank:** 2
 - **Test:** `test_a_renamed_node_with_no_state_folder_does_not_pass_for_fenced` in `tests/test_certain_fences.py`
 - **Found by:** fixing [K741](K741.md)
-- **Known issue:** If a node crashes, and comes back under another hostname with an empty `/var/lib/tenure`, every fence of its old name succeeds while it runs. Set `name` in `tenure.toml` on nodes that have no lasting local disk.
+- **Known issue:** If a node crashes, and comes back under another hostname with an empty or restored `/var/lib/tenure`, or a new board, every fence of its old name succeeds while it runs. Set `name` in `tenure.toml` on nodes that have no lasting local disk.
 
 ## How it showed
 

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 1
-- **Test:** `GuardedShares.OutlastAGuardWhoseOwnWasReleased`, `GuardedShares.OutlastAGuardWhoseOwnWasReleasedByAnotherThread`, `GuardedShares.OutlastAGuardWhoseOwnWasOffered`, `GuardedShares.AreReleasedOnceTheyAreTakenBack` in `src/client/holdings_test.cc`
+- **Test:** `GuardedShares.OutlastAGuardWhoseOwnWasReleased`, `GuardedShares.OutlastAGuardWhoseOwnWasReleasedByAnotherThread`, `GuardedShares.OutlastAGuardWhoseOwnWasOffered`, `GuardedShares.OutlastAnOlderGuardWhoseOwnWasReleased`, `GuardedShares.EndThoughAnotherCameAndWentInTheirScope` in `src/client/holdings_test.cc`; `test_a_block_whose_share_went_by_name_ends_no_other` in `tests/test_python_shares.py`
 - **Found by:** a tester of 0.5.0, on real processes
 
 ## How it showed
@@ -15,8 +15,6 @@ A Guard knew its grant by name and generation, and one host's shares have the sa
 
 ## Fix
 
-The client notes each Guard of a share. What a thread releases or offers is the share of its innermost Guard. For a release by any other thread, a Guard ends a share only if that leaves one for each other Guard.
+The client notes who uses each share. A thread gives up the newest that it took. If a Guard has that one, the next of that lease's Guards to end does nothing, whichever it is. Python's `with` blocks had the same bug, and go by the same rule.
 
-## Cost
-
-A thread that releases an unguarded share inside the scope of a guarded one of the same lease must release once more. The calls are the same as those of this bug, so one reading had to be chosen, and this one can only keep a lease too long.
+The first fix took a release for that of the thread's innermost Guard. A second tester released the older of two, and lost the other. It also kept a share for good after a helper had taken and released one inside a Guard's scope.

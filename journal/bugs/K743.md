@@ -21,4 +21,4 @@ Having `tenure maintain` ask about node leases too would rest on its guess about
 
 ## Cost
 
-A node that died before a maintenance cannot be fenced until it has booted again, like all those that stopped for it. Promise FC says so now.
+A node that died before a maintenance cannot be fenced until it has booted again, like all those that stopped for it. That narrows promise FC, and is [A616](A616.md).

@@ -15,4 +15,6 @@ The controller read its clock before a call that the library retried through the
 
 ## Fix
 
-It reads the clock after its calls. Any call that fails or takes over 10 s begins every node's time again, and that is checked once more just before an order. So an outage of etcd counts too, though the server's cache goes on answering lists.
+It reads the clock after its calls. A call that gets no answer or a server's error, or that the library had to repeat, begins every node's time again, and that is checked once more just before an order. So an outage of etcd counts too, though the server's cache goes on answering lists.
+
+The first fix counted any refusal, and any call of 10 s. A tester showed that one of those a minute stopped every reset.

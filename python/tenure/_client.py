@@ -6,13 +6,14 @@ import math
 import sys
 from array import array
 from collections.abc import Callable, Iterable, Iterator, Sequence
-from contextlib import suppress
+from contextlib import contextmanager, suppress
 from functools import cached_property, partial
 from itertools import compress, starmap
 from os import PathLike, fspath
 from typing import TypeVar
 
 from . import _native
+from ._shares import Shares, User
 from ._values import (Definition, Disconnected, Error, Holder, LeaseState, Loss, LostLease,
                       LostList, Refused, Request, mask_of)
 
@@ -90,6 +91,7 @@ class Client:
             _native.connect() if socket is None else _native.connect(socket))
         # The mark of the grant that last offered each name. Two shares can have one generation.
         self._offers: dict[str, object] = {}
+        self._shares = Shares()
 
     def close(self) -> None:
         """Calls that are under way go on. The socket closes after the last."""
@@ -172,7 +174,7 @@ class Client:
         """
         asked = several(leases)
         model = Request("", image_disks, shared)
-        return self._ask(asked, model, True, wait, canceller, partial(Leases, self, asked))
+        return self._ask(asked, model, True, wait, canceller, partial(Leases, self, asked, shared))
 
     def acquire_each(self, leases: Iterable[str | Request], *, wait: float = 0,
                      image_disks: Sequence[int] | None = None, shared: bool = False,
@@ -180,7 +182,7 @@ class Client:
         """Asks for each lease on its own merits. Those that fail are in the result's `errors`."""
         asked = several(leases)
         model = Request("", image_disks, shared)
-        return self._ask(asked, model, False, wait, canceller, partial(Leases, self, asked))
+        return self._ask(asked, model, False, wait, canceller, partial(Leases, self, asked, shared))
 
     def release(self, names: Iterable[str | Request], *, generations: Iterable[int] | None = None,
                 aborted: bool = False, canceller: Canceller | None = None) -> None:
@@ -189,9 +191,23 @@ class Client:
         With `generations`, one for each name, a call that comes late ends no newer grant or offer.
         """
         leases = several(names)
-        self._release(leases, generations, writes_flag(aborted), canceller)
+        with self._giving_up(leases):
+            self._release(leases, generations, writes_flag(aborted), canceller)
         for lease in leases if self._offers and generations is None else ():
             self._offers.pop(name_of(lease), None)
+
+    @contextmanager
+    def _giving_up(self, leases: tuple[str | Request, ...], offers: bool = False) -> Iterator[None]:
+        """A call by name that is interrupted still takes effect."""
+        names = [name for name in map(name_of, leases if self._shares else ())
+                 if name not in self._offers]
+        try:
+            yield
+        except (Refused, TypeError, ValueError):
+            names = []
+            raise
+        finally:
+            self._shares.note_given_up(names, are_offered=offers)
 
     def _release(self, names: tuple[str | Request, ...], generations: Iterable[int] | None,
                  flags: int, canceller: Canceller | None) -> None:
@@ -201,12 +217,20 @@ class Client:
                      generations: Iterable[int] | None = None,
                      canceller: Canceller | None = None) -> None:
         """As `release`, but it passes over each lease that is not on offer."""
-        self._release(several(names), generations, OFFERS_ONLY, canceller)
+        leases = several(names)
+        self._release(leases, generations, OFFERS_ONLY, canceller)
+        self._shares.offered.difference_update(map(name_of, leases))
 
     def offer(self, names: Iterable[str | Request], *, generations: Iterable[int] | None = None,
               canceller: Canceller | None = None) -> None:
         """Keeps leases for whoever presents their generations. Every write must have ended."""
-        _native.offer(self._connection, several(names), signal_of(canceller), packed(generations))
+        leases = several(names)
+        with self._giving_up(leases, offers=True):
+            self._offer(leases, generations, canceller)
+
+    def _offer(self, names: tuple[str | Request, ...], generations: Iterable[int] | None,
+               canceller: Canceller | None) -> None:
+        _native.offer(self._connection, names, signal_of(canceller), packed(generations))
 
     def who_holds(self, names: Iterable[str], *,
                   canceller: Canceller | None = None) -> list[LeaseState]:
@@ -345,6 +369,11 @@ class Holding:
         self._offered = False
         self._mark = object()  # Stands for it in the client, which must not keep it alive.
         self._scopes: list[int] = []
+        self._user = User([])
+
+    def _note_shares(self, names: list[str]) -> None:
+        self._user.names = names
+        self._client._shares.add(self._user)
 
     def _grants(self) -> Grants:
         raise NotImplementedError
@@ -356,6 +385,13 @@ class Holding:
     def _end(self, flags: int, canceller: Canceller | None) -> None:
         released, self._released = self._released, True
         names, generations = self._end_offers() if self._offered else self._grants()
+        shares = self._client._shares
+        gone = [] if released else shares.remove(self._user)
+        if gone and not self._offered:
+            if offered := shares.offered.intersection(gone):
+                self._client.close_offers(offered, canceller=canceller)
+            left = [name_of(lease) not in gone for lease in names]
+            names, generations = tuple(compress(names, left)), tuple(compress(generations, left))
         if names and not released:
             flags |= OFFERS_ONLY if self._offered else 0
             self._release_the_rest(tuple(names), list(generations), flags, canceller)
@@ -401,7 +437,7 @@ class Holding:
         self._offered = True  # An offer that is interrupted still takes effect.
         names, generations = self._grants()
         try:
-            self._client.offer(names, generations=generations, canceller=canceller)
+            self._client._offer(tuple(names), generations, canceller)
         except Refused:
             self._offered = False
             raise
@@ -411,6 +447,7 @@ class Holding:
 
     def __enter__(self: SomeHolding) -> SomeHolding:
         self._scopes.append(_native.enter_scope())
+        self._user.is_in_a_block = True
         return self
 
     def __exit__(self, kind: object, *exception: object) -> None:
@@ -427,6 +464,9 @@ class Lease(Holding):
         self._request = request
         self.name = name_of(request)
         self.generation = generation
+        if request.shared:
+            client._shares.offered.discard(self.name if request.presents else "")
+            self._note_shares([self.name])
 
     def _grants(self) -> Grants:
         return (self.name,), (self.generation,)
@@ -467,12 +507,15 @@ class Leadership(Lease):
 class Leases(Holding):
     """The grants of one call."""
 
-    def __init__(self, client: Client, asked: tuple[str | Request, ...],
+    def __init__(self, client: Client, asked: tuple[str | Request, ...], shared: bool,
                  generations: Sequence[int], errors: dict[int, Error]) -> None:
         super().__init__(client)
         self._asked = asked
         self._generations = generations
         self._errors = errors
+        if shared or set(map(type, asked)) != {str}:
+            self._note_shares([name_of(lease) for lease in compress(asked, generations)
+                               if (shared if isinstance(lease, str) else lease.shared)])
 
     @cached_property
     def _all_names(self) -> tuple[str, ...]:

@@ -36,9 +36,14 @@ Expected<Enlisted> enlist(const std::string& socket, bool is_a_trial) {
   }
   if (!generation) return tl::unexpected(generation.error());
   // A grant is listed a moment later, but a change of its definition returns only once it is.
-  return client->undefine(lease.name, *generation).map([&] {
-    return Enlisted{std::move(*client), status->host_name, *generation};
-  });
+  Expected<> listed = client->undefine(lease.name, *generation);
+  // The grant stays with this client, so another would wait for it for ever.
+  for (; !listed && listed.error().code != ErrorCode::kRefused;
+       listed = client->undefine(lease.name, *generation)) {
+    say_waiting(listed.error());
+    std::this_thread::sleep_for(1s);
+  }
+  return listed.map([&] { return Enlisted{std::move(*client), status->host_name, *generation}; });
 }
 
 // If this ended before its line, systemd would drop the start of the manager too, for good.

@@ -10,7 +10,7 @@
 
 namespace tenure {
 
-using Share = ShareGuards::Share;
+using Duty = ShareGuards::Duty;
 
 void Holdings::expect(size_t grants, size_t name_bytes) {
   entries_.reserve(entries_.size() + grants);
@@ -28,11 +28,11 @@ bool Holdings::add(std::string_view name, const Grant& grant) {
     if (old.giver != grant.caller)
       lapsed_.add(name, {old.giver, old.generation, grant.presented == old.generation});
     ends_a_share = old.shared;
-    guards_.note_end_of_offer(name,
-                              grant.generation == old.generation ? Share::kHeld : Share::kGone);
+    if (!grant.shared) guards_.note_end_of_offer(name);
     entries_.erase(offer);
     --offers_;
   }
+  if (grant.shared) guards_.note_grant(name, grant.caller, ends_a_share);
   // The names must never move.
   if (!arrival_ || arrival_->names.capacity() - arrival_->names.size() < name.size())
     expect(1, name.size());
@@ -107,18 +107,7 @@ Expected<Holdings::Place> Holdings::pick_to_release(std::string_view name, Wante
 
 void Holdings::add_guard(std::string_view name, uint64_t generation, const void* guard) {
   const auto grant = find(name, generation, false);
-  if (grant != entries_.end() && grant->second.shared) guards_.add(name, generation, guard);
-}
-
-// Another thread may have given this guard's share up, so each other guard must be left one.
-Holdings::Place Holdings::pick_for_guard(std::string_view name, uint64_t generation, Share share) {
-  if (share == Share::kGone) return entries_.end();
-  const auto [first, last] = entries_.equal_range(name);
-  const size_t shares = std::count_if(first, last, [&](const auto& entry) {
-    return !entry.second.offered && entry.second.generation == generation;
-  });
-  const bool is_held = share == Share::kHeld && shares > guards_.count_held(name, generation);
-  return find(name, generation, !is_held);
+  if (grant != entries_.end() && grant->second.shared) guards_.add(name, guard);
 }
 
 const WriteTally* Holdings::oldest_tally(const std::vector<Place>& places) {
@@ -168,9 +157,13 @@ void Holdings::forget_writes() {
 Expected<wire::Release> Holdings::release(const Picks& picks, Writes writes, Ends ends) {
   // A program's own guard is being destroyed, and cannot know what the exception has cut short.
   if (std::uncaught_exceptions() > 0) writes = Writes::kAborted;
+  bool is_a_guards = false;
   const auto pick = [&](std::string_view name, Wanted generation) -> Expected<Place> {
-    if (const std::optional<Share> share = guards_.remove(name, picks.guard))
-      return pick_for_guard(name, generation.value_or(0), *share);
+    if (const std::optional<Duty> duty = guards_.remove(name, picks.guard)) {
+      is_a_guards = true;
+      return duty == Duty::kNothing ? entries_.end()
+                                    : find(name, generation, duty == Duty::kCloseOffer);
+    }
     return pick_to_release(name, generation, picks.caller, ends);
   };
   return pick_all(picks, pick).map([&](const std::vector<Place>& places) {
@@ -185,11 +178,10 @@ Expected<wire::Release> Holdings::release(const Picks& picks, Writes writes, End
     for (const Place place : places) {
       if (place->second.offered) {
         request.offers.emplace_back(place->first);
-        guards_.note_end_of_offer(place->first, Share::kGone);
+        guards_.note_end_of_offer(place->first);
       } else {
         held->add_name(place->first);
-        if (picks.guard == nullptr)
-          guards_.note_given_up(place->first, place->second.generation, picks.caller, Share::kGone);
+        if (place->second.shared && !is_a_guards) guards_.note_release(place->first, picks.caller);
       }
       if (!running_.empty()) running_.erase(std::string(place->first));
       entries_.erase(place);
@@ -227,7 +219,7 @@ Expected<wire::Offer> Holdings::offer(const Picks& picks) {
                         .origins = origins_of(places)};
     for (const Place place : places) {
       if (!running_.empty()) running_.erase(std::string(place->first));
-      guards_.note_given_up(place->first, place->second.generation, picks.caller, Share::kOffered);
+      if (place->second.shared) guards_.note_offer(place->first, picks.caller);
       place->second.offered = true;
       place->second.giver = picks.caller;
       lapsed_.forget(place->first, picks.caller);

@@ -89,7 +89,6 @@ class Holdings {
   Place find(std::string_view name, Wanted generation, bool offered);
   Expected<Place> pick_to_release(std::string_view name, Wanted generation, Caller caller,
                                   Ends ends);
-  Place pick_for_guard(std::string_view name, uint64_t generation, ShareGuards::Share share);
   Expected<Place> pick_to_offer(std::string_view name, Wanted generation);
   template <typename Pick>
   Expected<std::vector<Place>> pick_all(const Picks& picks, Pick pick);

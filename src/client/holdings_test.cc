@@ -148,7 +148,7 @@ class GuardedShares : public testing::Test {
   static constexpr uint64_t kGeneration = 7;
 
   void take(const void* guard) {
-    holdings.add("base", {.generation = kGeneration, .shared = true});
+    holdings.add("base", {.generation = kGeneration, .shared = true, .caller = this_caller()});
     if (guard != nullptr) holdings.add_guard("base", kGeneration, guard);
   }
   static Picks by(Caller caller, const void* guard = nullptr) {
@@ -200,6 +200,24 @@ TEST_F(GuardedShares, OutlastAGuardWhoseOwnWasOffered) {
     EXPECT_EQ(shares(), 1);
     end(&outer);
   }
+}
+
+TEST_F(GuardedShares, OutlastAnOlderGuardWhoseOwnWasReleased) {
+  take(&outer);
+  take(&inner);
+  ASSERT_TRUE(holdings.release(by(this_caller()), Writes::kEnded));
+  end(&outer);
+  EXPECT_EQ(shares(), 1);
+  end(&inner);
+  EXPECT_EQ(shares(), 0);
+}
+
+TEST_F(GuardedShares, EndThoughAnotherCameAndWentInTheirScope) {
+  take(&outer);
+  take(nullptr);
+  ASSERT_TRUE(holdings.release(by(this_caller()), Writes::kEnded));
+  end(&outer);
+  EXPECT_EQ(shares(), 0);
 }
 
 TEST_F(GuardedShares, AreReleasedOnceTheyAreTakenBack) {

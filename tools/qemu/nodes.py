@@ -38,6 +38,8 @@ def life_of_a_node(cluster: Cluster) -> str:
     await_write(cluster)
     node.run("systemctl stop tenure-node")
     expect(node.attempt("systemctl is-active corosync").status != 0, "it ran without its lease")
+    expect_text("without its node lease",
+                fencer.attempt(f"tenure fence {node.name} --certain").output)
     node.run("systemctl start corosync")
     await_write(cluster)
     obeyed = fence(node, fencer)

@@ -1,5 +1,6 @@
 // What a maintenance forgets.
 
+#include "protocol/node_lease.h"
 #include "sim/stories/stage.h"
 #include "sim/world/maintainer.h"
 
@@ -25,6 +26,21 @@ TEST(AbsentHosts, CanBeCordonedAfterAMaintenance) {
   daemon.process().run([&] { daemon.node().set_cordon(name, true, [] { return true; }, done); });
   cluster.wait(1min);
   EXPECT_EQ(outcome, "");
+}
+
+// A616.
+TEST(DeadNodes, CanBeFencedAfterAMaintenanceOfDisksThatWereNotRestored) {
+  Stage cluster;
+  const std::string name = cluster.world.boot(kHolder)->options().name;
+  const Ask node{.lease = node_lease_of(name), .value = std::string(kOnATrialWatchdog)};
+  ASSERT_THAT(cluster.await(cluster.ask(kHolder, node)), granted());
+  cluster.wait(10s);
+  ASSERT_TRUE(maintain(cluster));
+  cluster.world.start(kRival);
+  ASSERT_TRUE(cluster.joins(kRival));
+  const Result<> fenced = cluster.command(
+      [&](auto done) { cluster.clients(kRival).fence_for_certain(name, true, done); });
+  EXPECT_TRUE(fenced) << fenced.error();
 }
 
 }  // namespace
