@@ -57,6 +57,37 @@ def test_a_file_has_its_identity_through_a_bind_mount(cluster, pool, hidden):
     assert attempts("new") == [0] * 3 and attempts("old") == [BUSY] * 3
 
 
+def test_also_if_that_is_at_the_hosts_own_path_and_the_file_was_renamed(cluster, pool):
+    """A105."""
+    alpha, beta = join(cluster, pool, alpha=POOL, beta=POOL)
+    (folder := pool / "vms").mkdir()
+    (folder / "new").touch()
+    alpha.hold("--image", folder / "new", *WAIT)
+    image = (folder / "new").rename(folder / "vm")
+    for bound in folder, image:
+        asker = apart(beta, f"mount --bind {bound} {bound}", "run", "--image", image, "--wait", "3",
+                      "--", "true")
+        assert asker.wait(PATIENCE) == BUSY
+
+
+def held_file_outside(cluster, pool, put_there):
+    alpha, beta = join(cluster, pool, alpha=POOL, beta=POOL)
+    alpha.hold("--image", pool / "old", *WAIT)
+    put_there(pool / "old", cluster.folder / "vm")
+    return beta.tenure("elect", "job", "--image", cluster.folder / "vm", "--wait", "3", "--", "true")
+
+
+def test_a_hard_link_outside_a_named_folder_is_refused(cluster, pool):
+    """A105."""
+    done = held_file_outside(cluster, pool, os.link)
+    assert done.returncode == REFUSED and "2 hard links" in done.stderr
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="A107: it passes for a local file")
+def test_so_is_a_held_file_that_was_moved_out(cluster, pool):
+    assert held_file_outside(cluster, pool, os.rename).returncode in (BUSY, REFUSED)
+
+
 def test_a_host_that_lacks_a_folders_line_is_refused_its_files(cluster, pool):
     """K724. The image's own folder has no name yet."""
     alpha, beta = join(cluster, pool, alpha=POOL, beta="")
@@ -150,6 +181,40 @@ def test_a_user_with_no_right_to_a_device_is_refused_its_lease(alpha):
     asker = as_alice(alpha, "run", "--image", own_node(alpha, 0o660), *WAIT, "--", "true")
     assert asker.wait(3 * PATIENCE) == REFUSED and "neither read nor write" in asker.stderr.read()
     assert alpha.writes()
+
+
+@pytest.mark.parametrize("way", ["capability", "descriptor", "own root"])
+def test_but_not_one_that_has_it_in_another_way(alpha, way):
+    """A106."""
+    join_open_to_users(alpha)
+    as_alice(alpha, "--version").wait(PATIENCE)
+    node = own_node(alpha, 0o666 if way == "own root" else 0o600)
+    image = {"capability": node, "descriptor": "/dev/stdin", "own root": f"/proc/self/root{node}"}
+    capable = ["--inh-caps=+dac_read_search", "--ambient-caps=+dac_read_search"]
+    with open(node if way == "descriptor" else os.devnull) as given:
+        subprocess.run(["setpriv", f"--reuid={ALICE}", f"--regid={GROUP}", "--clear-groups",
+                        *capable * (way == "capability"), alpha.folder / "tenure", "run",
+                        "--shared-image", image[way], *WAIT, "--", "true"],
+                       env=alpha.environment, stdin=given, check=True, timeout=3 * PATIENCE)
+
+
+def test_nor_one_whose_first_thread_has_ended(alpha, pool, python):
+    """A106."""
+    join_open_to_users(alpha)
+    program = python(alpha, f"""
+        import ctypes
+        def work():
+            while os.listdir("/proc/self/fd"):
+                time.sleep(0.01)
+            os.setgid({GROUP}); os.setuid({ALICE})
+            try:
+                print(len([client.acquire(path, wait=60) for path in sys.argv[1:]]))
+            finally:
+                os._exit(0)
+        threading.Thread(target=work).start()
+        ctypes.CDLL(None).pthread_exit(None)
+        """, own_node(alpha, 0o666), pool / "old")
+    assert program.stdout.readline() == "2\n"
 
 
 def test_nor_does_its_name_open_a_device_that_has_no_identity(alpha):

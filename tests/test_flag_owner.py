@@ -83,7 +83,7 @@ def test_a_partition_has_a_flag_of_its_own_under_its_disks(alpha):
 
 @pytest.mark.parametrize("meanwhile", ["nothing", "udev", "reload"])
 def test_a_partition_that_is_added_again_is_still_its_holders(alpha, meanwhile):
-    """K726."""
+    """K726 and A103."""
     part = add_part(alpha, 1)
     join_protected(alpha)
     holder = alpha.hold("--image", part, *WAIT)
@@ -96,9 +96,24 @@ def test_a_partition_that_is_added_again_is_still_its_holders(alpha, meanwhile):
     assert alpha.protect("--udev", part) == 0 and can_write(part)
     with open(part, "wb", 0) as stray:
         holder.stdin.close()
-        eventually(lambda: "free" in who(alpha, part), 3 * PATIENCE)
-        with pytest.raises(PermissionError):
-            stray.write(bytes(512))
+        expect_kept_until_closed(alpha, part, stray)
+
+
+def expect_kept_until_closed(host, image, stray):
+    eventually(lambda: f"process {os.getpid()} to close" in who(host, image), 3 * PATIENCE)
+    stray.write(bytes(512))
+    stray.close()
+    eventually(lambda: "free" in who(host, image), 3 * PATIENCE)
+    assert not can_write(image)
+
+
+def test_the_last_share_of_a_protected_device_waits_for_its_writers(alpha):
+    """A104."""
+    join_protected(alpha)
+    holder = alpha.hold("--shared-image", alpha.lun, *WAIT)
+    with open(alpha.lun, "wb", 0) as stray:
+        holder.stdin.close()
+        expect_kept_until_closed(alpha, alpha.lun, stray)
 
 
 WRITER = """

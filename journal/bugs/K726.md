@@ -15,7 +15,7 @@ A permit named the device's number and serial, though the lease goes by identity
 
 ## Fix
 
-A permit also has the identity, and covers whichever device shows it. `tenure-protect` clears a flag that a permit covers, as when the disk was flagged while its partition was away. The lease's end finds the new device by that identity, and flags it whoever has it open.
+A permit also has the identity, and covers whichever device shows it. `tenure-protect` clears a flag that a permit covers, as when the disk was flagged while its partition was away. The lease's end follows the identity too ([A103](A103.md)).
 
 ## Cost
 

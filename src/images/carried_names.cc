@@ -225,11 +225,14 @@ Result<> check_carried_name(const Location& image, const ImageNames& names, cons
 }
 
 // Anybody can leave such a file in /tmp, so only a daemon's own counts.
-Result<> check_carries_no_name(const Location& file, pid_t client, const MakeCall& make) {
+Result<> check_carries_no_name(const Location& file, pid_t client, bool may_have_links,
+                               const MakeCall& make) {
   const auto paths = std::make_shared<std::vector<std::pair<std::string, struct stat>>>();
   for (fs::path folder = file.file; folder != file.mount.folder && folder.has_relative_path();)
     paths->push_back({(folder = folder.parent_path()) / kNameFile, {}});
-  const auto look = [paths, root = fmt::format("/proc/{}/root", client)] {
+  const auto own = std::make_shared<struct stat>();
+  const auto look = [paths, own, image = file.file, root = fmt::format("/proc/{}/root", client)] {
+    fstat(open_within(root, image).get(), own.get());
     for (auto& [path, status] : *paths) fstat(open_within(root, path).get(), &status);
   };
   return make(file.file, look).and_then([&]() -> Result<> {
@@ -242,7 +245,12 @@ Result<> check_carries_no_name(const Location& file, pid_t client, const MakeCal
           "if the folder is only a copy",
           in_quotes(path));
     }
-    return {};
+    if (may_have_links || own->st_nlink <= 1) return {};
+    return failure(
+        "it has {} hard links, and another may lie in a folder of [image_names], where another "
+        "host "
+        "could be writing it. Name it by that link, or replace it with a copy",
+        own->st_nlink);
   });
 }
 

@@ -30,7 +30,8 @@ Result<> check_carried_name(const Location& image, const ImageNames& names,
 
 // For a file that passes for local, and has no line. It fails if the storage carries a name all the
 // same. `file` is as that process sees it.
-Result<> check_carries_no_name(const Location& file, pid_t client, const MakeCall& make);
+Result<> check_carries_no_name(const Location& file, pid_t client, bool may_have_links,
+                               const MakeCall& make);
 
 // Fails if that would refuse the images under a line of `names`, other than those in `checked`.
 // Storage that is absent or called local passes, as no failover needs it. It blocks.

@@ -138,6 +138,18 @@ std::optional<uid_t> effective_user(pid_t pid) {
   return folder.st_uid;
 }
 
+pid_t live_thread_of(pid_t pid) {
+  const auto has_root = [](const std::filesystem::path& thread) {
+    std::error_code ended;
+    return !read_symlink(thread / "root", ended).empty();
+  };
+  const std::filesystem::path process = fmt::format("/proc/{}", pid);
+  if (has_root(process)) return pid;
+  const std::vector<std::filesystem::path> threads = entries_of(process / "task");
+  const auto live = std::ranges::find_if(threads, has_root);
+  return live != threads.end() ? std::stoi(live->filename()) : pid;
+}
+
 std::optional<ino_t> pid_namespace(pid_t pid) {
   struct stat space{};
   if (stat(fmt::format("/proc/{}/ns/pid", pid).c_str(), &space) != 0) return std::nullopt;

@@ -42,6 +42,10 @@ bool is_blocked(pid_t pid);
 
 std::optional<uid_t> effective_user(pid_t pid);
 
+// A thread whose folder shows the process's root and mounts. The first one's does not once it has
+// ended.
+pid_t live_thread_of(pid_t pid);
+
 // Unset if the process has gone, or may not be inspected.
 std::optional<ino_t> pid_namespace(pid_t pid);
 

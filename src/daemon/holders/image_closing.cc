@@ -58,7 +58,9 @@ Result<bool> write_back(const BlockDevice& image, std::set<dev_t> family, bool h
 
 Task<ImageClosing::Outcome> ImageClosing::run(const Tools& tools, ImageFlags::Use use, Plan plan) {
   ImageClosing closing(tools, std::move(use), std::move(plan));
-  co_return co_await closing.take_steps();
+  Outcome outcome = co_await closing.take_steps();
+  while (co_await closing.follow_identity()) outcome = co_await closing.take_steps();
+  co_return outcome;
 }
 
 ImageClosing::ImageClosing(const Tools& tools, ImageFlags::Use use, Plan plan)
@@ -104,21 +106,29 @@ Task<ImageClosing::Outcome> ImageClosing::take_steps() {
   std::vector<BlockDevice> idle;
   if (seen.is_ours && has_count) idle = co_await await_count();
 
-  Outcome outcome{.is_counted = !idle.empty() && seen.is_only_way && !plan_.writes_elsewhere};
+  Outcome outcome{.is_counted = !idle.empty() && seen.is_only_way && !plan_.writes_elsewhere &&
+                                !is_successor_};
+  // The plan's searches know neither of a share's writers nor of a successor. Either's would keep a
+  // protected device writable.
+  const bool searches_itself =
+      seen.is_ours && (is_successor_ || (plan_.shared && seen.is_protected));
   if (!outcome.is_counted) {
+    if (searches_itself) co_await await_writers();
     co_await plan_.search();
     // That can have taken days. With no count, nothing shows that a share has no writer left.
-    seen = is_last() && (has_count || !plan_.shared) ? co_await look() : Survey();
+    seen =
+        is_last() && (has_count || !plan_.shared || searches_itself) ? co_await look() : Survey();
   }
-  // One that has been removed may be back under another number.
   std::set<dev_t> family;
-  if (is_last() && (seen.is_ours || !image.is_still_there()))
+  if (seen.is_ours) {
     family = co_await tools_.flags.shut(use_);
-  if (seen.is_ours)
     outcome.flag = co_await tools_.flags.set(idle.empty() ? seen.to_flag : idle, seen.around);
+  }
   if (outcome.flag && has_count) co_await await_count();
-  if (outcome.flag && (!has_count || seen.has_other_ways) && plan_.search_again)
-    co_await plan_.search_again();
+  if (outcome.flag && (!has_count || seen.has_other_ways)) {
+    if (searches_itself) co_await await_writers();
+    if (plan_.search_again) co_await plan_.search_again();
+  }
   // The last to close a device writes it back, but an idle map never closes it.
   if (outcome.flag || !idle.empty()) {
     co_await insist(
@@ -126,7 +136,7 @@ Task<ImageClosing::Outcome> ImageClosing::take_steps() {
         [image, family, has_count] { return write_back(image, family, has_count); });
   }
 
-  outcome.may_have_failed = co_await have_counts_moved();
+  outcome.may_have_failed = has_found_writer_ || co_await have_counts_moved();
   // A write that the kernel has given up on can still be in its socket to the array.
   if (outcome.may_have_failed && outcome.is_counted) {
     co_await insist(
@@ -140,6 +150,44 @@ Task<ImageClosing::Outcome> ImageClosing::take_steps() {
   co_return outcome;
 }
 
+// The old permit goes only once the successor has its own. If there is none, it goes before a
+// second look, so that one which comes later is read-only from the start.
+Task<bool> ImageClosing::follow_identity() {
+  ImageFlags& flags = tools_.flags;
+  if (!flags.protects_any() || !is_last() || use_->image.is_still_there()) co_return false;
+  const auto find = [successor = flags.protection().successor, image = use_->image] {
+    return Result<std::optional<BlockDevice>>(successor(image));
+  };
+  std::optional<BlockDevice> successor = co_await insist("", find);
+  if (!successor) {
+    co_await flags.shut(use_);
+    successor = co_await insist("", find);
+  }
+  if (!successor) co_return false;
+  const ImageFlags::Use old = std::exchange(use_, flags.use(*successor, false));
+  use_->stage = ImageFlags::Stage::kLetGo;
+  is_successor_ = true;
+  co_await flags.await_writable(use_);
+  co_await flags.shut(old);
+  co_return true;
+}
+
+// Nobody has vouched for such a writer's writes.
+Task<> ImageClosing::await_writers() {
+  const auto searching = std::make_shared<bool>();
+  co_await await_callback<bool>(scheduler_, [&](auto done) {
+    tools_.writers.await({.device = use_->image}, searching,
+                         [this, done](const std::string& writer) {
+                           if (writer.empty()) return done(true);
+                           has_found_writer_ = true;
+                           const image_openers::Opener opener{
+                               .cause = writer + " to close its image", .writes = true};
+                           plan_.explain(opener.cause);
+                           if (plan_.found) plan_.found(opener);
+                         });
+  });
+}
+
 bool ImageClosing::pass_on() {
   if (tools_.flags.has_heir(use_->image)) use_->stage = ImageFlags::Stage::kPassedOn;
   return !is_last();
@@ -150,11 +198,15 @@ Task<ImageClosing::Survey> ImageClosing::look() {
   const ledger::Id ledger = co_await plan_.ledger();
   co_return co_await insist("",
                             [writer = *use_, named, ledger, goes_on = plan_.goes_on,
+                             is_protected = tools_.flags.protection().is_protected,
                              lock_disks = tools_.lock_disks.devices()]() -> Result<Survey> {
                               std::set<dev_t> opened =
                                   ImageDevices::opened_in(ledger::read(ledger));
                               opened.insert(named.begin(), named.end());
-                              return survey(writer, opened, goes_on, lock_disks);
+                              Survey seen = survey(writer, opened, goes_on, lock_disks);
+                              seen.is_protected = std::ranges::any_of(seen.around, is_protected,
+                                                                      BlockDevice::with_number);
+                              return seen;
                             });
 }
 

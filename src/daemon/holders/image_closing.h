@@ -13,6 +13,9 @@
 // The count and the flag are left only to another grant of that very device which will take these
 // steps itself. A grant of a part of it, or of what it is a part of, would count other openers.
 //
+// A protected device that was removed and added again is writable under the lease, so the steps
+// are then taken for the new one too.
+//
 // It keeps nothing that a restart could lose: the next daemon repeats the steps, and drains.
 
 #include <functional>
@@ -21,6 +24,7 @@
 #include "daemon/holders/delay.h"
 #include "daemon/holders/image_flags.h"
 #include "daemon/holders/image_openers.h"
+#include "daemon/holders/image_writers.h"
 #include "daemon/holders/ledger.h"
 #include "daemon/holders/lost_writes.h"
 #include "platform/disks/lock_disks.h"
@@ -33,6 +37,7 @@ class ImageClosing {
     EventLoop& loop;
     IoThreads& threads;
     ImageFlags& flags;
+    ImageWriters& writers;
     LostWrites& lost_writes;
     LockDisks lock_disks;
   };
@@ -66,6 +71,7 @@ class ImageClosing {
   struct Survey {
     bool is_ours = false;  // To wait for and to flag.
     bool has_count = false;
+    bool is_protected = false;
     bool has_other_ways = false;  // See ImageDevices.
     bool is_only_way = false;     // For the holder's writes.
     std::set<dev_t> around;
@@ -78,6 +84,8 @@ class ImageClosing {
                        pid_t goes_on, const std::vector<dev_t>& lock_disks);
 
   Task<Outcome> take_steps();
+  Task<bool> follow_identity();
+  Task<> await_writers();
   // Returns whether the count and the flag are another grant's by now.
   bool pass_on();
   bool is_last() const { return use_->stage != ImageFlags::Stage::kPassedOn; }
@@ -91,6 +99,8 @@ class ImageClosing {
   Scheduler& scheduler_;
   ImageFlags::Use use_;
   Plan plan_;
+  bool is_successor_ = false;  // `use_` is of the device that the grant's has come back as.
+  bool has_found_writer_ = false;
 };
 
 }  // namespace tenure

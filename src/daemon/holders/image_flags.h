@@ -56,12 +56,16 @@ class ImageFlags {
     // Saves the grants so far. A successor that knew of none would free the lease with no wait for
     // whoever has written since the flag went.
     std::function<void()> commit;
-    // These three run off the loop. A grant is answered only after its `open`.
+    // These four run off the loop. A grant is answered only after its `open`.
     std::function<bool(const BlockDevice&)> is_protected = [](const auto&) { return false; };
     std::function<Result<>(const BlockDevice&)> open = [](const auto&) { return Result<>(); };
     // Flags the device's whole family, whoever has it open. Returns that family, if it is
     // protected.
     std::function<Result<std::set<dev_t>>(const BlockDevice&)> shut;
+    // The protected device that has the identity of one that has been removed under its grant.
+    std::function<std::optional<BlockDevice>(const BlockDevice&)> successor = [](const auto&) {
+      return std::nullopt;
+    };
     // No grant needs the device now.
     std::function<void(const BlockDevice&)> closed = [](const auto&) {};
     std::function<void(const BlockDevice&)> look_again = [](const auto&) {};
@@ -70,6 +74,7 @@ class ImageFlags {
   // It clears the flags that an earlier daemon left. A release that was cut short sets them again.
   explicit ImageFlags(EventLoop& loop);
   void set_protection(Protection protection) { protection_ = std::move(protection); }
+  const Protection& protection() const { return protection_; }
   // If so, even a grant that its holder never used may have let a stray writer in.
   bool protects_any() const { return static_cast<bool>(protection_.commit); }
 

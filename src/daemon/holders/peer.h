@@ -226,8 +226,9 @@ class Peers {
   LostWrites lost_writes_{loop_.io()};
   StalePages stale_pages_{loop_};
   ImageFlags image_flags_{loop_};
-  ImageClosing::Tools closing_tools_{loop_, writers_threads_, image_flags_, lost_writes_,
-                                     late_writes_->lock_disks()};
+  ImageClosing::Tools closing_tools_{loop_,        writers_threads_,
+                                     image_flags_, devices_writers_,
+                                     lost_writes_, late_writes_->lock_disks()};
   MountWaits mount_waits_;
 };
 

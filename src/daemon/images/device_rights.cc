@@ -27,7 +27,7 @@ namespace fs = std::filesystem;
 struct Credentials {
   uid_t user = 0;
   std::set<gid_t> groups;
-  bool overrides_modes = false;
+  unsigned capable_of = 0;  // The rights that it has whatever a node's mode.
 };
 
 // A capability that it has in a user namespace of its own does not reach the host's devices.
@@ -41,18 +41,39 @@ Credentials credentials_of(const fs::path& process, uid_t user) {
     gid_t group = 0;
     if (key == "Gid:" && words >> group >> group) found.groups.insert(group);  // The effective one.
     while (key == "Groups:" && words >> group) found.groups.insert(group);
-    if (uint64_t capabilities = 0; key == "CapEff:" && words >> std::hex >> capabilities)
-      found.overrides_modes = (capabilities & CAP_TO_MASK(CAP_DAC_OVERRIDE)) != 0;
+    if (uint64_t capabilities = 0; key == "CapEff:" && words >> std::hex >> capabilities) {
+      if ((capabilities & CAP_TO_MASK(CAP_DAC_READ_SEARCH)) != 0) found.capable_of = ACL_READ;
+      if ((capabilities & CAP_TO_MASK(CAP_DAC_OVERRIDE)) != 0)
+        found.capable_of = ACL_READ | ACL_WRITE;
+    }
   }
   std::error_code gone;
-  found.overrides_modes &= equivalent(process / "ns/user", "/proc/self/ns/user", gone);
+  if (!equivalent(process / "ns/user", "/proc/self/ns/user", gone)) found.capable_of = 0;
   return found;
+}
+
+// Empty unless the path leads through the process's own folder in /proc, which only the process
+// itself finds by those names.
+std::string within_process(const std::string& path, const fs::path& process) {
+  constexpr std::array<std::pair<std::string_view, const char*>, 5> kWays{
+      {{"/proc/self/", ""},
+       {"/proc/thread-self/", ""},
+       {"/dev/fd/", "fd/"},
+       {"/dev/stdin", "fd/0"},
+       {"/dev/stdout", "fd/1"}}};
+  for (const auto& [start, inside] : kWays) {
+    if (path.starts_with(start)) return process.native() + "/" + inside + path.substr(start.size());
+  }
+  return "";
 }
 
 struct DeviceNode {
   // Makes only system calls. Any user can show a node through FUSE, and Linux would not open it.
-  void look(const std::string& root, const std::string& path) {
-    const FileDescriptor node = open_within(root, path);
+  void look() {
+    const FileDescriptor node = root.empty()
+                                    ? FileDescriptor(open(path.c_str(), O_PATH | O_CLOEXEC))
+                                    : open_within(root, path);
+    if (is_descriptor) lstat(path.c_str(), &descriptor);
     struct statfs system{};
     is_usable = node && fstat(node.get(), &status) == 0 && S_ISBLK(status.st_mode) &&
                 fstatfs(node.get(), &system) == 0 && system.f_type != FUSE_SUPER_MAGIC &&
@@ -66,7 +87,7 @@ struct DeviceNode {
   // `right` is ACL_READ or ACL_WRITE. With a list, the group's bits of the mode are its mask.
   bool grants(unsigned right, const Credentials& client) const {
     const auto mode_has = [&](int shift) { return (status.st_mode >> shift & right) != 0; };
-    if (client.overrides_modes) return true;
+    if ((client.capable_of & right) != 0 || (descriptor.st_mode >> 6 & right) != 0) return true;
     if (client.user == status.st_uid) return mode_has(6);
     std::optional<bool> by_group;
     if (acl_bytes <= 0 && client.groups.contains(status.st_gid)) by_group = true;
@@ -80,6 +101,10 @@ struct DeviceNode {
     return by_group ? *by_group && mode_has(3) : mode_has(0);
   }
 
+  std::string root;  // Empty if the path is the daemon's own.
+  std::string path;
+  bool is_descriptor = false;
+  struct stat descriptor{};  // Of its link in /proc, whose mode shows how it was opened.
   bool is_usable = false;
   struct stat status{};
   struct {
@@ -96,11 +121,14 @@ struct DeviceNode {
 Result<DeviceRights> rights_to(const Location& device, pid_t client, uid_t user,
                                const MakeCall& make) {
   const fs::path process = fmt::format("/proc/{}", client);
-  const auto node = std::make_shared<DeviceNode>();
-  const auto look = [node, root = (process / "root").native(), path = device.path] {
-    node->look(root, path);
-  };
-  return make(device.path, look).map([&]() -> DeviceRights {
+  const fs::path own = within_process(device.path, process);
+  const auto node = std::make_shared<DeviceNode>(
+      own.empty() ? DeviceNode{process / "root", device.path}
+                  : DeviceNode{"", own,
+                               own.parent_path() == process / "fd" &&
+                                   own.filename().native().find_first_not_of("0123456789") ==
+                                       std::string::npos});
+  return make(device.path, [node] { node->look(); }).map([&]() -> DeviceRights {
     if (!node->is_usable || node->status.st_rdev != device.device.number) return {};
     const Credentials credentials = credentials_of(process, user);
     return {node->grants(ACL_READ, credentials), node->grants(ACL_WRITE, credentials)};

@@ -10,6 +10,7 @@
 #include "images/renames.h"
 #include "platform/clock.h"
 #include "platform/disks/mounted_devices.h"
+#include "platform/procfs.h"
 
 namespace tenure {
 namespace {
@@ -64,13 +65,19 @@ bool may_carry_a_name(const ImageFinder::Found& image, const ImageNames& names) 
          !line_for(image.location.file, names);
 }
 
+Result<> check_is_local(const Location& file, pid_t client, const ImageNames& names) {
+  const bool may_have_links = !is_beside_a_named_folder(file, client, names, system_root());
+  return check_carries_no_name(file, client, may_have_links, call_aside);
+}
+
 // A device that has no identity has no lease to refuse.
 Result<ImageFinder::Checked> check_device(const ImageFinder::Found& image,
                                           const ImageFinder::Client& client) {
   const Location& device = image.location;
-  const Result<DeviceRights> rights = needs_rights(client)
-                                          ? rights_to(device, client.pid, client.user, call_aside)
-                                          : DeviceRights{true, true};
+  const Result<DeviceRights> rights =
+      needs_rights(client)
+          ? rights_to(device, procfs::live_thread_of(client.pid), client.user, call_aside)
+          : DeviceRights{true, true};
   if (!rights) return failure("{}", rights.error());
   if (!rights->reads && !rights->writes && !image.storage.identity.empty())
     return failure("user {} may neither read nor write it. Ask as a user that may", client.user);
@@ -104,7 +111,7 @@ std::function<void()> ImageFinder::find(std::vector<Location> locations, Client 
   return run_on(
       threads_, client.privileged,
       [locations = std::move(locations), client, disks = lock_disks_.addresses(), names = names_] {
-        return find_each(locations, client.pid, disks, names);
+        return find_each(locations, procfs::live_thread_of(client.pid), disks, names);
       },
       std::move(done));
 }
@@ -124,7 +131,7 @@ std::function<void()> ImageFinder::check(Check check, std::vector<Image> images,
     if (check == Check::kDevice) return check_device(image.found, client);
     const Result<> agreed =
         may_carry_a_name(image.found, names)
-            ? check_carries_no_name(image.claimed, client.pid, call_aside)
+            ? check_is_local(image.claimed, procfs::live_thread_of(client.pid), names)
             : check_carried_name(image.found.location, names, system_root(), uncarried, call_aside);
     return agreed.map([] { return Checked(); });
   };

@@ -6,6 +6,7 @@
 #include <sstream>
 
 #include "base/unescaped.h"
+#include "config/image_map.h"
 #include "platform/disks/mounted_devices.h"
 
 namespace tenure {
@@ -86,15 +87,32 @@ Location in_named_folder(Location file, const fs::path& client, const fs::path& 
   const Windows theirs = windows_of(client);
   const Window* const window = window_of(file.file, theirs);
   if (window == nullptr) return file;
-  std::vector<std::string> paths = paths_to(file.file, *window, windows_of(self));
+  const Windows own = windows_of(self);
+  std::vector<std::string> paths = paths_to(file.file, *window, own);
   std::erase_if(paths, [&](const std::string& path) { return !line_for(path, names); });
-  if (paths.empty() || std::ranges::count(paths, file.file) != 0) return file;
-  file.file = paths.front();
+  if (paths.empty()) return file;
+  // Its mount is a part of its identity, and a container may have bound more at the same path.
+  const bool has_same_path = std::ranges::count(paths, file.file) != 0;
+  if (has_same_path && window_of(file.file, own)->point == window->point) return file;
+  if (!has_same_path) file.file = paths.front();
   find_mount(file, self);
   return file;
 }
 
 }  // namespace
+
+bool is_beside_a_named_folder(const Location& file, pid_t client, const ImageNames& names,
+                              const fs::path& root) {
+  if (names.empty()) return false;
+  const Windows theirs = windows_of(root / "proc" / std::to_string(client));
+  const Window* const window = window_of(file.file, theirs);
+  const dev_t file_system = window != nullptr ? window->file_system : file.file_system;
+  const Windows own = windows_of(root / "proc/self");
+  return std::ranges::any_of(names, [&](const auto& line) {
+    const Window* const named = window_of(line.first, own);
+    return line.second != ImageMap::kLocal && named != nullptr && named->file_system == file_system;
+  });
+}
 
 Result<Location> in_own_view(Location claimed, pid_t client, const ImageNames& names,
                              const fs::path& root) {

@@ -17,4 +17,8 @@ namespace tenure {
 Result<Location> in_own_view(Location claimed, pid_t client, const ImageNames& names,
                              const std::filesystem::path& root);
 
+// Whether that file of the client's is on a file system that has a folder which other hosts reach.
+bool is_beside_a_named_folder(const Location& file, pid_t client, const ImageNames& names,
+                              const std::filesystem::path& root);
+
 }  // namespace tenure

@@ -2,6 +2,8 @@
 
 #include <sys/auxv.h>
 
+#include <algorithm>
+
 #include "images/read_only.h"
 #include "platform/clock.h"
 #include "platform/disks/mounted_devices.h"
@@ -37,20 +39,32 @@ Result<std::set<dev_t>> shut(const std::string& socket, const Notes& notes,
                              const BlockDevice& device) {
   notes.begin_closing(device);
   const protect::Rules rules = notes.rules().value_or(protect::Rules());
-  std::vector<BlockDevice> firsts;
+  const protect::Family family =
+      device.is_still_there() ? protect::family_of(device.number) : protect::Family();
+  const protect::Permits permits(family, notes);
   std::set<dev_t> members;
-  for (const dev_t number :
-       device.is_still_there() ? std::vector<dev_t>{device.number} : protect::all_families()) {
-    const protect::Family family = protect::family_of(number);
-    const protect::Permits permits(family, notes);
-    const size_t before = members.size();
-    for (const protect::Member& member : family) {
-      if (is_listed(member, family, rules) && permits.close(member))
-        members.insert(member.device.number);
-    }
-    if (members.size() > before) firsts.push_back(family.front().device);
+  for (const protect::Member& member : family) {
+    if (is_listed(member, family, rules) && permits.close(member))
+      members.insert(member.device.number);
   }
-  return (firsts.empty() ? Result<>() : run_helper(socket, firsts)).map([&] { return members; });
+  return (members.empty() ? Result<>() : run_helper(socket, {device})).map([&] { return members; });
+}
+
+// A multipath map comes before its paths.
+std::optional<BlockDevice> successor_of(const Notes& notes, const BlockDevice& removed) {
+  const std::vector<Permit> permits = notes.permits();
+  const auto permit = std::ranges::find(permits, removed, &Permit::device);
+  if (permit == permits.end() || permit->identity.empty()) return std::nullopt;
+  const protect::Rules rules = notes.rules().value_or(protect::Rules());
+  for (const dev_t first : protect::all_families()) {
+    const protect::Family family = protect::family_of(first);
+    const auto is_wanted = [&](const auto& member) { return is_listed(member, family, rules); };
+    if (std::ranges::none_of(family, is_wanted)) continue;
+    for (const protect::Member& member : family) {
+      if (protect::identity_of(member.device) == permit->identity) return member.device;
+    }
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -70,6 +84,7 @@ Protector::Protector(EventLoop& loop, ImageFlags& flags, Notebook& notebook,
              });
            },
        .shut = std::bind_front(shut, socket, notes_),
+       .successor = std::bind_front(successor_of, notes_),
        .closed = lifetime_.guard([this](const BlockDevice& device) { close(device); }),
        .look_again = lifetime_.guard([this](const BlockDevice& device) { settle_soon(device); })});
 }
