@@ -143,7 +143,7 @@ def test_a_node_that_waits_outlasts_its_daemon(cluster):
 
 def test_so_does_one_whose_lease_has_yet_to_be_listed(bin_dir, tmp_path):
     with LiveCluster(bin_dir, tmp_path, hosts=1, timers="default") as lab:
-        lab.do("slow", disks="all", latency_ms=400, for_=15)
+        lab.do("slow", disks="all", only="writes", latency_ms=700, for_=15)
         node = lab.spawn(0, "timeout", "120", "tenure", "node", "--trial-watchdog")
         wait_until(lambda: "held" in lab.run(0, "tenure", "who", "tenure-node/host-0").stdout,
                    "the grant")
