@@ -38,7 +38,13 @@ def test_ripening_beside_a_flapping_array_costs_at_most_a_fence_time(bin_dir):
 
 
 def test_two_rows_that_miss_their_failover_meet_the_rest_on_a_smaller_fleet(bin_dir):
-    assert bench_row(bin_dir, "two-slow/100", "random").endswith("; 0 resets; met\n")
+    # One takeover in six meets a bout of errors, and loses up to 15 s: O5.
+    runs = [bench_row(bin_dir, "two-slow/100", "random", "--seed", seed) for seed in "12345"]
+    assert sum(run.endswith("; 0 resets; met\n") for run in runs) >= 3, runs
+    for run in runs:
+        assert re.search("; 0 resets; (met|MISSED failover)$", run), run
+        took, target = re.search(r"failover ([0-9.]+) s \(at most ([0-9.]+)", run).groups()
+        assert float(took) <= float(target) + 15, run
     figures = bench_row(bin_dir, "one-away/100", "fair")
     assert re.search("; 0 resets; (met|MISSED failover)$", figures), figures
 

@@ -84,8 +84,10 @@ Task<> Daemon::hold_clients_until_fit() {
   constexpr Duration kLookEvery = 50ms;
   const auto is_unfit = [this] { return !host_.expired() && host_.vitals().regains_slots; };
   if (!is_unfit()) co_return;
-  loop_.log(LogLevel::kWarning, "after several crashes, clients wait until the disks have drained");
   server_.set_held(true);
+  // Until there is a socket, clients are refused, and do not wait.
+  while (is_unfit() && listener_ < 0) co_await loop_.scheduler().sleep(kLookEvery);
+  loop_.log(LogLevel::kWarning, "after several crashes, clients wait until the disks have drained");
   while (is_unfit()) co_await loop_.scheduler().sleep(kLookEvery);
   server_.set_held(false);
 }

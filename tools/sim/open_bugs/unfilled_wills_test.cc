@@ -14,8 +14,9 @@ class ZeroedReceipt : ListedAsLost, public SpareWill {};
 
 TEST_F(ZeroedReceipt, ListsNoStoppedGuestWhoseOnlyReceiptAtHandIsZeroedOnAnUnfilledDisk) {
   keep_the_holder_from_b();
-  for (const SectorNo sector : stop_a_lost_guest_without_c())
-    cluster.contents(kB).write(sector, Bytes(kSectorBytes));
+  const std::vector written = stop_a_lost_guest_without_c();
+  cluster.wait(10s);  // Their writer looks back at them once.
+  for (const SectorNo sector : written) cluster.contents(kB).write(sector, Bytes(kSectorBytes));
   cluster.lose_sight(kWitness, kA);
   EXPECT_THAT(cluster.names(kWitness), testing::Not(testing::Contains(image_on(kB))));
 }
