@@ -1221,5 +1221,5 @@ The rates are of 0.5.0, on other values of `TENURE_SEED_SHIFT`. Nobody else has 
 
 | Test | Now | Kind |
 | --- | --- | --- |
-| `test_two_rows_that_miss_their_failover…`, for `two-slow/100` | It ran one seed, which [A507](bugs/A507.md)'s fix redrew to 64.9 s, against 56. That is [O5](bugs/O5.md), and no regression: of 16 seeds, 0.5.0 misses on 3, by up to 65.8 s, and this code on 2, by up to 66.0. It now runs five. Three must meet the target, and none may miss it by over O5's 15 s, or reset a host. | **Eased** for one seed, and four more are run. `tests/slow` expects the strict form to fail. |
+| `test_two_rows_that_miss_their_failover…`, for `two-slow/100` | It ran one seed, which [A507](bugs/A507.md)'s fix redrew to 64.9 s, against 56. That is [O5](bugs/O5.md), and no regression: of 16 seeds, 0.5.0 misses on 3, by up to 65.8 s, and this code on 2, by up to 66.0. It now runs five. Three must meet both targets. None may fail over more than O5's 15 s late, have a p99 of 3 s afterwards, or reset a host: see lead [A511](leads/A511.md). | **Eased** for one seed, and four more are run. `tests/slow` expects the strict form to fail. |
 | `ZeroedReceipt.ListsNoStoppedGuest…`, the open bug [R440](bugs/R440.md) | It zeroes the receipt 10 s later, as A507's fix mended it within 3 s. | The bug shows as before. |

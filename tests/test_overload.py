@@ -42,7 +42,8 @@ def test_two_rows_that_miss_their_failover_meet_the_rest_on_a_smaller_fleet(bin_
     runs = [bench_row(bin_dir, "two-slow/100", "random", "--seed", seed) for seed in "12345"]
     assert sum(run.endswith("; 0 resets; met\n") for run in runs) >= 3, runs
     for run in runs:
-        assert re.search("; 0 resets; (met|MISSED failover)$", run), run
+        assert "; 0 resets; " in run, run
+        assert float(re.search(r"p99 after ([0-9.]+) s", run)[1]) < TIME_TO_RIPEN, run
         took, target = re.search(r"failover ([0-9.]+) s \(at most ([0-9.]+)", run).groups()
         assert float(took) <= float(target) + 15, run
     figures = bench_row(bin_dir, "one-away/100", "fair")
