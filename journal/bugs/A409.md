@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 2
-- **Test:** `UnripeWrites.TakeNoImageDiskOffADeadReadersShare` in `tools/sim/stories/unripe_writes_test.cc`
+- **Test:** `UnripeWrites.TakeNoImageDiskOffADeadReadersShare`, `UnripeWrites.NorOffThatOfAReaderWhichPresentedAnother` in `tools/sim/stories/unripe_writes_test.cc`
 - **Found by:** a tester of 0.5.0, on real daemons
 
 ## How it showed
@@ -16,6 +16,8 @@ A reader that joined a share never ripened, though it may add disks to the entry
 ## Fix
 
 Both write the entry again after the time to ripen, if they add a disk on a bare majority.
+
+The first fix asked whether the reader had disks to drain. A tester showed that a presenter has none, though it adds its giver's. It now asks whether the share's own readers name them.
 
 ## Cost
 

@@ -30,4 +30,6 @@ But each join beside a lost array takes 3 s longer, on top of the 3 s of its fir
 | `BootingHost.JoinsALargeClusterSoonWhileAnArrayIsDown` | Not every host joins in its 7 s. |
 | `CertainFences.ResetNoBootThatJoinedWhileTheyWaitedForADrain` | It no longer reaches the case that it is for. |
 
-Nor is it a whole fix. A later and longer rollback still opens the door, if the first host then falls silent and no peer catches the loss.
+A second attempt ran all but the slowest stories, and 29 failed. The patch now also gives a claim time to ripen under the shortest timers. Most of the 29 lay a trap in a join beside a missing disk, as `LatePosts` and `RepeatedEpochs` do. They were not traced, and each would need a second reading.
+
+Nor is it a whole fix. A later and longer rollback still opens the door, if the first host then falls silent and no peer catches the loss. With the patch, the story shows that if H is cut off as it joins, and R is frozen for 5 s.

@@ -15,9 +15,10 @@ The fix of [F202](F202.md) had a joiner look for a first host only while it lack
 
 ## Fix
 
-A joiner looks on every disk, whether it lacks one or not, and keeps any doubt after it has joined. Two more cases had the same cause:
+A joiner looks on every disk, whether it lacks one or not, and keeps any doubt after it has joined. Three more cases had the same cause:
 
 - A host that joins on a peer's word leaves no mark. So a joiner that sees its last peer leave now counts that as a missed host.
+- The wait for a host that was known only by its mark began when the mark was seen. But that host may renew until a rollback just before the join, so it begins then. A redrawn story found that, with a grant 0.6 s early.
 - Only the disks that the joiner used were drained for a missed host. Now all are.
 
 [The decision](../hidden-holders.md) says why a host does not simply wait a fence time after each start.

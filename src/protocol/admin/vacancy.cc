@@ -1,6 +1,7 @@
 #include "protocol/admin/vacancy.h"
 
 #include "base/in_quotes.h"
+#include "protocol/core/doubts.h"
 #include "protocol/requests/directory.h"
 #include "protocol/trust/canvass.h"
 
@@ -29,6 +30,11 @@ bool may_miss_a_holder(const Disks& disks, const Roster& roster, size_t place) {
   for (HostId id = 1; id <= roster.size(); ++id) {
     if (has_held(roster.strays().filter(id)) && !roster.strays().drained(id)[place] &&
         disks.scheduler().defends("repair-minds-a-stray"))
+      return true;
+  }
+  for (const HostId id : hosts_in_doubt(disks, roster, disks.answering() & disks.trusted())) {
+    if (undrained_in_doubt(disks, roster, id)[place] &&
+        disks.scheduler().defends("repair-minds-a-doubt"))
       return true;
   }
   return !disks.drained_since(disks.blind_since())[place] || !roster.hidden().ids().empty();

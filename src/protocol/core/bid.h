@@ -124,6 +124,7 @@ struct Bid {
   // The generation with which this host already shares the lease. Such a bid only adds its
   // image disks to the entry.
   Generation joins = 0;
+  DiskSet shared_disks;  // Those that the share's granted readers name.
   Stage stage = Stage::kIdle;
   bool urgent = false;        // Its claim is a presenter's or a takeover's.
   bool lacks_wills = false;   // It has won, but this host cannot tell whether the lease is lost.

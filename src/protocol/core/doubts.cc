@@ -11,7 +11,36 @@ bool shares_two_with_any_majority(const Disks& disks, DiskSet heard) {
   return unheard == 0 || unheard + 2 <= majority_of(disks.all().count());
 }
 
+bool has_its_pulse(const Roster& roster, HostId id) {
+  return roster.pulse(id).stamp.incarnation() == roster.incarnation(id);
+}
+
+// The generation clock by which the ID's ended holders had been reset, at the latest. The board
+// does not date a verdict, and this daemon may have read it long afterwards.
+Generation ended_by(const Disks& disks, const Roster& roster, HostId id) {
+  const Generation learnt = roster.clock().at(roster.board().retired_at(id));
+  const Pulse& pulse = roster.pulse(id);
+  if (!has_its_pulse(roster, id) || !disks.scheduler().defends("an-old-doubt-spares-new-offers"))
+    return learnt;
+  const Generation joined = pulse.clock - std::min<Generation>(pulse.clock, pulse.age.count());
+  // The giver, which is running, would have caught a rollback of over a fence time.
+  const Generation reset = std::max(pulse.clock, roster.board()[id].highest) +
+                           (2 * disks.longest_span().fence_with_drift()).count();
+  return std::min(learnt, roster.in_use(id) ? joined : reset);
+}
+
 }  // namespace
+
+// Release 0.5.0 goes by a host's last pulse, and its verdicts say nothing. Its hosts are given no
+// more doubt than that, or any death beside a dead array would count after the upgrade.
+DiskSet undrained_in_doubt(const Disks& disks, const Roster& roster, HostId id) {
+  const Pulse& pulse = roster.pulse(id);
+  const bool ran_an_older_release = !roster.in_use(id) && has_its_pulse(roster, id) &&
+                                    pulse.boot == 0 && pulse.reach &&
+                                    disks.scheduler().defends("an-older-hosts-word-counts");
+  return (ran_an_older_release ? pulse.reach->answering : disks.all()) & disks.all() &
+         ~roster.drained(id);
+}
 
 std::vector<HostId> hosts_in_doubt(const Disks& disks, const Roster& roster, DiskSet heard) {
   const Scheduler& scheduler = disks.scheduler();
@@ -39,14 +68,17 @@ std::vector<HostId> hosts_in_doubt(const Disks& disks, const Roster& roster, Dis
 Task<> Doubts::read_up(const Bid& bid) {
   std::vector<HostId> ids = hidden_from(bid);
   std::erase_if(ids, [&](HostId id) {
-    const bool matters = bid.presents != 0 || (bid.drains() & ~roster_.drained(id)).any();
+    const bool bars_the_offer = may_have_taken(bid, id);
+    if (bars_the_offer && !has_its_pulse(roster_, id)) return false;
+    const bool matters = bars_the_offer || owed(bid, id).any();
     const auto read = read_at_.find(id);
     return !matters || (read != read_at_.end() && read->second >= roster_.board().retired_at(id));
   });
   if (ids.empty()) co_return;
   std::ranges::sort(ids);
+  const Layout& layout = disks_.layout();
   Ranges ranges;
-  add_records(add_notices(ranges, disks_.layout(), ids), disks_.layout(), ids);
+  add_rings(add_records(add_notices(ranges, layout, ids), layout, ids), layout, ids, 2);
   const Reading reading =
       co_await roster_.read(std::move(ranges), {From::kMajority, Lane::kBallot});
   for (const HostId id : ids) read_at_[id] = reading.started();
@@ -54,7 +86,7 @@ Task<> Doubts::read_up(const Bid& bid) {
 
 DiskSet Doubts::drain(const Bid& bid) {
   DiskSet undrained;
-  for (const HostId id : hidden_from(bid)) undrained |= bid.drains() & ~roster_.drained(id);
+  for (const HostId id : hidden_from(bid)) undrained |= owed(bid, id);
   if (undrained.none()) return {};
   scheduler_.reached("doubts: a grant waited for a host that may be hidden");
   return disks_.drain_since(last_undrained_verdict(bid), undrained);
@@ -63,8 +95,7 @@ DiskSet Doubts::drain(const Bid& bid) {
 Time Doubts::last_undrained_verdict(const Bid& bid) const {
   Time last = kLongAgo;
   for (const HostId id : hidden_from(bid)) {
-    if ((bid.drains() & ~roster_.drained(id)).any())
-      last = std::max(last, roster_.board().retired_at(id));
+    if (owed(bid, id).any()) last = std::max(last, roster_.board().retired_at(id));
   }
   return last;
 }
@@ -81,13 +112,14 @@ std::optional<Outcome> Doubts::undrained(const Bid& bid, DiskSet awaits) {
 
 // No drain ends this doubt, as the image may have changed under the giver. Only the missing disk's
 // return does, even if an heir has written over the record there: see journal/bugs/A402.md.
+bool Doubts::may_have_taken(const Bid& bid, HostId id) const {
+  return bid.takes_offer() && !shares_two_with_any_majority(disks_, bid.sight.heard) &&
+         ended_by(disks_, roster_, id) > std::max(bid.presents, bid.offer_date);
+}
+
 bool Doubts::may_have_taken_the_offer(const Bid& bid) const {
-  if (shares_two_with_any_majority(disks_, bid.sight.heard)) return false;
-  const Generation offered = std::max(bid.presents, bid.offer_date);
-  const auto outlived_it = [&](HostId id) {
-    return roster_.clock().at(roster_.board().retired_at(id)) > offered;
-  };
-  return std::ranges::any_of(hidden_from(bid), outlived_it) &&
+  return std::ranges::any_of(hidden_from(bid),
+                             [&](HostId id) { return may_have_taken(bid, id); }) &&
          scheduler_.defends("a-hidden-host-may-have-taken-an-offer");
 }
 

@@ -25,6 +25,8 @@ namespace tenure {
 // A ballot that heard enough disks to share two with any majority needs no such wait, unless the
 // ID's next holder has written over the record.
 std::vector<HostId> hosts_in_doubt(const Disks& disks, const Roster& roster, DiskSet heard);
+// The disks on which a write of such a host may yet land.
+DiskSet undrained_in_doubt(const Disks& disks, const Roster& roster, HostId id);
 
 // What those hosts demand of a bid.
 class Doubts {
@@ -45,6 +47,10 @@ class Doubts {
   std::vector<HostId> hidden_from(const Bid& bid) const {
     return hosts_in_doubt(disks_, roster_, bid.sight.heard);
   }
+  DiskSet owed(const Bid& bid, HostId id) const {
+    return bid.drains() & undrained_in_doubt(disks_, roster_, id);
+  }
+  bool may_have_taken(const Bid& bid, HostId id) const;
   Time last_undrained_verdict(const Bid& bid) const;
 
   Disks& disks_;

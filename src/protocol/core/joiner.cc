@@ -164,8 +164,7 @@ Task<> Joiner::keep_looking_for_a_pioneer() {
     const bool one_has_left =
         std::ranges::any_of(peers, [this](HostId id) { return roster_.record(id).left; }) &&
         scheduler_.defends("a-leaver-may-have-let-a-host-in");
-    if (std::exchange(pioneer, marks.pioneer) != pioneer || one_has_left)
-      saw_a_pioneer_ = scheduler_.now();
+    if (std::exchange(pioneer, marks.pioneer) != pioneer || one_has_left) saw_a_pioneer_ = true;
   }
 }
 
@@ -470,7 +469,7 @@ Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time arme
   const uint8_t replacements = roster_.board().marks().replacements();
   const Time blind_since = disks_.blind_since();
   const Step step = disks_.step();
-  const Time unseen_pioneer = any_runs() ? kLongAgo : saw_a_pioneer_;
+  const bool has_an_unseen_pioneer = saw_a_pioneer_ && !any_runs();
   co_await await_open_cluster();
   // The board may be all that is left of an earlier claim or record, and no audit has read it.
   if (disks_.puts_off_audit() && scheduler_.defends("an-unaudited-heir-heeds-the-board")) {
@@ -525,8 +524,9 @@ Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time arme
   note_a_look(looked_);
   if (!disks_.has_only_one() &&
       (lacks_a_disk() || scheduler_.defends("a-joiner-with-every-disk-looks"))) {
-    member->note_missed_hosts(
-        {first_look_, std::max(missed_a_look_, unseen_pioneer), disks_.all()});
+    // That host may have renewed until a rollback at any time before this one's first pulse.
+    const Time until = has_an_unseen_pioneer ? scheduler_.now() : missed_a_look_;
+    member->note_missed_hosts({first_look_, until, disks_.all()});
   }
   co_return member;
 }

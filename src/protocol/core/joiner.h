@@ -82,12 +82,12 @@ class Joiner {
   Time held_back_at_ = kLongAgo;
   Time first_look_ = kLongAgo;
   Time looked_ = kLongAgo;  // When the last look for a pioneer began.
-  Time saw_a_pioneer_ = kLongAgo;
   Time missed_a_look_ = kLongAgo;
   Time open_again_at_ = kLongAgo;
   Time board_read_ = kLongAgo;
   Time pass_on_at_ = kNever;
   std::shared_ptr<Answer<Result<>>> arming_;
+  bool saw_a_pioneer_ = false;
   bool armed_ = false;
   bool has_waited_ = false;
 };

@@ -135,8 +135,8 @@ bool Ripening::begin_round(Bid& bid) {
 // - One whose rounds have together used enough disks to share two with any majority.
 // - A repair's. It guards no image, and hosts that need the new disk are reset if it is late.
 bool Ripening::is_needed(const Bid& bid) {
-  const bool writes =
-      bid.joins == 0 || (bid.drains().any() && scheduler_.defends("added-image-disks-ripen"));
+  const bool writes = bid.joins == 0 || ((bid.image_disks & ~bid.shared_disks).any() &&
+                                         scheduler_.defends("added-image-disks-ripen"));
   return writes && !bid.is_for_a_repair &&
          (!shares_two_with_all(bid.ripeness.used) || is_draining(bid)) &&
          scheduler_.defends("claims-ripen");

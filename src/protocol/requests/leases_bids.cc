@@ -102,7 +102,7 @@ Task<> Leases::contend(Bid& bid, Lease& lease, RequestId id, std::optional<Outco
   // The share that a reader came to join may have ended since.
   if (is_pending(id) && !check_cordon_for(requests_.at(id).asked) && end_if_due(id)) co_return;
   bid.joins = shares_->generation(bid.lease);
-  if (bid.joins != 0) bid.drained = shares_->image_disks(bid.lease).all;
+  if (bid.joins != 0) bid.drained = bid.shared_disks = shares_->image_disks(bid.lease).all;
   Time full_since = kNever;
   const bool only_if_lost = is_pending(id) && requests_.at(id).asked.if_lost != 0;
   const bool rescues = only_if_lost && requests_.at(id).asked.if_lost != kAnyGeneration;

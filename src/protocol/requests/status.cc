@@ -32,7 +32,7 @@ void note_unseen_holders(Disks& disks, Roster& roster, LeaseStatus& lease) {
   if (lease.state != LeaseStatus::State::kFree) return;
   lease.undrained = roster.drain_for_the_unknown(LeaseKey::of(lease.lease), disks.all());
   for (const HostId id : hosts_in_doubt(disks, roster, disks.answering()))
-    lease.undrained |= disks.all() & ~roster.drained(id);
+    lease.undrained |= undrained_in_doubt(disks, roster, id);
   if (lease.undrained.none()) return;
   lease.state = LeaseStatus::State::kDraining;
   lease.waits_for = fmt::format(

@@ -31,6 +31,15 @@ TEST(HiddenTakers, KeepAGrantThoughTheirFlagsAreHeldUp) {
   }
 }
 
+// A413
+TEST(HiddenTakers, OfAnOlderReleaseHoldUpNoLeaseOnceTheirIdHasAnHeir) {
+  UnwatchedDeath cluster;
+  cluster.age_the_dead_hosts_pulses();
+  cluster.world.start(kWitness, {.host_id = cluster.id});
+  ASSERT_TRUE(cluster.joins(kWitness));
+  EXPECT_THAT(cluster.acquire_unmapped(kWitness), granted());
+}
+
 // A405. The holder is frozen as its command begins, and A loses its claim of the disks' lease.
 TEST(HiddenTakers, KeepTheLeaseForARepair) {
   Stage cluster({.hosts = 2});

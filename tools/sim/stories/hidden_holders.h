@@ -1,7 +1,7 @@
 #pragma once
 
 #include "protocol/layout/page.h"
-#include "sim/stories/stage.h"
+#include "sim/stories/rings.h"
 
 namespace tenure::sim {
 
@@ -43,6 +43,39 @@ class ErasedUnderLeave : public Stage {
   HostId holders_id = 0;
   Generation offered = 0;
   Instant stall_ends;
+};
+
+// C dies. The witness dies later, just as the other arrays stall, so no judge is sure of it.
+class UnwatchedDeath : public Stage {
+ public:
+  UnwatchedDeath() : Stage({.ids = 8}) {
+    wait(2min);
+    id = *id_of(kWitness);
+    kill_disk(kC);
+    wait(20s);
+    kill_host(kWitness);
+    stall({kA, kB}, 10s);
+    wait(5min);
+  }
+
+  // As release 0.5.0 would have written them.
+  void age_the_dead_hosts_pulses() {
+    for (const DiskNumber disk : {kA, kB}) {
+      for (size_t slot = 0; slot < 2; ++slot) {
+        const SectorNo sector = layout().pulse(id, slot);
+        Pulse pulse = pulse_at(*this, disk, sector);
+        pulse.boot = 0;
+        ExtentBuilder out(cluster_id(*this), sector);
+        encode_pulse(pulse, out);
+        contents(disk).write(sector, *out.finish().data);
+      }
+    }
+  }
+  AcquireResult acquire_unmapped(HostNumber host) {
+    return await(ask(host, {.lease = "new", .wait = 20s, .names_disk = false}));
+  }
+
+  HostId id = 0;
 };
 
 // The holder is granted "vm" under leave, and B goes back a moment. Its next grant covers up the

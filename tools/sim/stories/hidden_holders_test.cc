@@ -170,6 +170,35 @@ TEST(HiddenHolders, AreNotSuspectedIfAJudgeWasWatching) {
   }
 }
 
+// A411
+TEST(HiddenHolders, OfAnOlderReleaseAreNotDrainedForOnADiskThatTheyHadLost) {
+  UnwatchedDeath cluster;
+  EXPECT_THAT(cluster.acquire_unmapped(kRival), Not(granted()));
+  cluster.age_the_dead_hosts_pulses();
+  cluster.kill_daemon(kRival, 100ms);
+  cluster.wait(10s);
+  EXPECT_THAT(cluster.acquire_unmapped(kRival), granted());
+}
+
+// A412
+TEST(HiddenHolders, BarNoLaterOfferThoughItsPresenterHasRestarted) {
+  for (const bool has_an_heir : {false, true}) {
+    for (const HostNumber presenter : {kHolder, kRival}) {
+      UnwatchedDeath cluster;
+      if (has_an_heir) cluster.world.start(kWitness, {.host_id = cluster.id});
+      cluster.wait(30s);
+      const std::string lease = image_on(kA);
+      const Generation given = cluster.acquire(kHolder, lease, 10s).generation;
+      cluster.clients(kHolder).offer(lease, [](const auto& ask) { EXPECT_TRUE(ask); });
+      cluster.wait(1s);
+      cluster.kill_daemon(presenter, 100ms);
+      cluster.wait(10s);
+      const Ask ask{.lease = lease, .wait = 1min, .presents = given};
+      EXPECT_THAT(cluster.await(cluster.ask(presenter, ask)), granted());
+    }
+  }
+}
+
 // K701. One failed write keeps the holder's claims off B for as long as a drain check takes, while
 // its pulses still go there. C is far, so the rival's ballots would use only A and B.
 TEST(Leave, EndsWhileAHostsClaimsMissADiskThatItNeeds) {

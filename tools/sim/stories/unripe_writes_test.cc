@@ -44,22 +44,34 @@ TEST(UnripeWrites, OpenNoOfferAgain) {
 }
 
 // A409. The share has named no image disk so far.
-TEST(UnripeWrites, TakeNoImageDiskOffADeadReadersShare) {
+void add_a_disk_to_a_share(bool presents) {
   SharingOnlyB cluster;
   cluster.world.boot(kWitness)->stop();
   const std::string lease = image_on(kA);
   const Ask first{.lease = lease, .wait = 10s, .election = true, .shared = true};
   ASSERT_THAT(cluster.await(cluster.ask(kHolder, first)), granted());
+  Ask second{.lease = lease, .wait = 10s, .shared = true};
+  if (presents) {
+    second.presents = cluster.await(cluster.ask(kRival, second)).generation;
+    cluster.clients(kRival).offer(lease, [](const auto& offer) { EXPECT_TRUE(offer); });
+  }
   cluster.wait(1min);
   cluster.wait_for_renewal(kRival);
+  cluster.wait(200ms);
   const Storage old = cluster.contents(kB);
-  const Ask second{.lease = lease, .wait = 10s, .shared = true};
   ASSERT_THAT(cluster.await(cluster.ask(kHolder, second)), granted());
   cluster.stall({kA}, kForGood);
   cluster.kill_host(kHolder);
   cluster.roll_back_unseen(kB, old);
+  if (presents) {
+    cluster.clients(kRival).close_offer(lease);
+    cluster.release(kRival, lease, 10s);
+  }
   EXPECT_THAT(cluster.acquire(kRival, lease, 3min), Not(granted()));
 }
+
+TEST(UnripeWrites, TakeNoImageDiskOffADeadReadersShare) { add_a_disk_to_a_share(false); }
+TEST(UnripeWrites, NorOffThatOfAReaderWhichPresentedAnother) { add_a_disk_to_a_share(true); }
 
 }  // namespace
 }  // namespace tenure::sim
