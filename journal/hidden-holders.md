@@ -36,7 +36,7 @@ The rule for any write that narrows what others may do: its author writes it aga
 | Guess | What happened |
 | --- | --- |
 | A judge is unsure if most disks lack the last record. | A host that was cut off in mid-write left a doubt for good beside a dead array (`UnsavedRecord.HoldsUpNoNewName`). The judge's own pulses now settle that. |
-| A presenter should doubt an heir's ID even with every disk. | Seeds left sources that could never resume. See [A402](bugs/A402.md). |
+| A presenter should doubt an heir's ID even with every disk. | Seeds left sources that could never resume. It is the heir that must wait: see [A402](bugs/A402.md). |
 | A joiner in the simulator misses a first host as easily as a real one. | With under 19 IDs, its other reads take in the marks by chance. The story needs 40 hosts. |
 
 `model/hidden_holders.pml` has joiners, heirs, votes, restarts and offers, and finds K702 to K706 when their rules are taken out. It has no clock: it takes what `model/ripening.pml` proves as given.

@@ -20,7 +20,7 @@ U20 |= {333: ["refused"], 533: ["late"], 762: ["refused", "late"]}
 U20 |= {406: ["refused"], 456: ["refused"], 737: ["refused"], 569: ["refused"]}
 # Whether this one shows R202 depends on its timing, so a story does.
 R202 = {593: ["late"]}
-S402 = {114: ["refused"], 474: ["late"], 652: ["refused"]}
+S402 = {474: ["late"], 652: ["refused"]}
 
 
 def delays_of(index, bin_dir, folder):
@@ -51,8 +51,7 @@ def test_no_run_needs_the_excuse_that_a_drain_is_owed(bin_dir, tmp_path, monkeyp
     assert not delays_of(index, bin_dir, tmp_path)
 
 
-@pytest.mark.parametrize("index", [
-    pytest.param(index, marks=[open_bug("S402")] if index == 407 else []) for index in U20])
+@pytest.mark.parametrize("index", U20)
 def test_nothing_but_check_ins_delays_them(bin_dir, tmp_path, monkeypatch, index):
     monkeypatch.setenv("TENURE_SIM_WITHOUT", "hosts-check-in")
     assert not delays_of(index, bin_dir, tmp_path)

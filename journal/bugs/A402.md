@@ -1,10 +1,9 @@
 # A402. An offer that a hidden host took can be taken again once its ID has an heir
 
-- **Status:** open
+- **Status:** fixed
 - **Rank:** 2
-- **Test:** `HiddenTakers.KeepAnOfferTakenThoughTheirIdHasAnHeir` in `tools/sim/open_bugs/hidden_takers_test.cc`
-- **Found by:** the work on [K706](K706.md)
-- **Known issue:** If an array goes back with no connection broken just as a guest migrates, and the destination then dies and rejoins while another array is down, the source can later resume the guest on an image that the destination has written. There is one writer at a time. After a destination has died, close the offer and start the guest afresh.
+- **Test:** `HiddenHolders.KeepAnOfferTakenThoughAHostWantsTheirId` in `tools/sim/stories/hidden_holders_test.cc`
+- **Found by:** the work on [K706](K706.md), and then six seeds
 
 ## How it showed
 
@@ -12,9 +11,14 @@ In the simulator, as in K706. But H boots again with its old ID while A is stall
 
 ## Cause
 
-Only H's entry on A says that the offer was taken. The heir could not read that, and writes over it.
+Only H's entry on A says that the offer was taken. The heir could not read that, and wrote over it.
 
-## Attempts
+## Fix
 
-A first version refused every offer that was older than such a verdict, even with every disk. No fault ends that refusal, and 3 of 3,250 seeds then left a source that could never resume, with no rollback at all.
-A whole fix has the heir read its predecessor's area on each disk that it missed before it writes there, and has presenters wait for that. It was not built.
+A host that lacks a disk does not take an ID whose last holder is in doubt while any offer is open. That rule was there already for hidden records.
+
+A first version refused such offers even with every disk. No fault ends that refusal, and 3 of 3,250 seeds then left a source that could never resume.
+
+## Cost
+
+Such a joiner reads the table once more. If an offer is open, it takes another ID, or waits for its own.

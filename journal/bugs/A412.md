@@ -15,7 +15,8 @@ A verdict was dated by when this daemon had first read it.
 
 ## Fix
 
-It is also dated by the disks: by when the ID's heir joined, or else two fence times after the host's last pulse and record.
+It is also dated by the host's last pulse and record. The host may have acted for two fence times after those, or for 5 s if the presenter's own pulses rule out a long rollback since the offer. Run 245 of the crossed faults needs the second bound.
+An ID that has an heir bars no offer: see [A402](A402.md).
 
 ## Cost
 

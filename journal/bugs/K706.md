@@ -15,7 +15,7 @@ A presenter did not ask for the hosts that had fallen silent in a gap, and an of
 
 ## Fix
 
-While a presenter lacks a disk, it is refused any offer that is older than the verdict on a host [in doubt](../hidden-holders.md). No drain ends that, as the image may have changed under the giver. That leaves [A402](A402.md).
+While a presenter lacks a disk, it is refused any offer that is older than the verdict on a host [in doubt](../hidden-holders.md). No drain ends that, as the image may have changed under the giver. [A402](A402.md) and [A412](A412.md) complete it.
 
 ## Cost
 

@@ -10,7 +10,7 @@
 
 ## How it showed
 
-In run 474, a grant is 0.4 s later than the sweep allows. In run 114, a host dies just before an array restarts, and another array dies before it has drained. Both came with [F900](F900.md)'s and [F901](F901.md)'s fixes.
+In run 474, a grant is 0.4 s later than the sweep allows. Runs 114 and 407 showed it too, until a verdict could say that its judge [saw every grant](../hidden-holders.md). They came with [F900](F900.md)'s and [F901](F901.md)'s fixes.
 
 In run 652, a host's pulses have had gaps for 80 s since a long cut. A peer dies, and then two of five disks. That host refuses every lease on those two, while its peers grant them.
 

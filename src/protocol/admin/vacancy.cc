@@ -32,12 +32,16 @@ bool may_miss_a_holder(const Disks& disks, const Roster& roster, size_t place) {
         disks.scheduler().defends("repair-minds-a-stray"))
       return true;
   }
-  for (const HostId id : hosts_in_doubt(disks, roster, disks.answering() & disks.trusted())) {
-    if (undrained_in_doubt(disks, roster, id)[place] &&
-        disks.scheduler().defends("repair-minds-a-doubt"))
-      return true;
-  }
   return !disks.drained_since(disks.blind_since())[place] || !roster.hidden().ids().empty();
+}
+
+bool is_undrained_for_a_host_in_doubt(const Disks& disks, const Roster& roster, size_t place) {
+  const auto has_not_drained = [&](HostId id) {
+    return undrained_in_doubt(disks, roster, id).test(place);
+  };
+  return std::ranges::any_of(hosts_in_doubt(disks, roster, disks.answering() & disks.trusted()),
+                             has_not_drained) &&
+         disks.scheduler().defends("repair-minds-a-doubt");
 }
 
 std::optional<std::string> find_unheard_holder(const Disks& disks, const Roster& roster,
@@ -76,7 +80,9 @@ Task<Chore<std::optional<std::string>>> find_image(Disks& disks, Roster& roster,
     if (!leases) co_return setback(Setback::kUnavailable, leases.error());
     lease = leases->writer_to(place);
   }
-  if (!lease && !may_miss_a_holder(disks, roster, place)) co_return std::nullopt;
+  if (!lease && !may_miss_a_holder(disks, roster, place) &&
+      !is_undrained_for_a_host_in_doubt(disks, roster, place))
+    co_return std::nullopt;
   co_return lease.value_or("").empty() ? "an earlier holder" : in_quotes(*lease);
 }
 

@@ -1,5 +1,8 @@
 #include "protocol/core/doubts.h"
 
+#include "protocol/core/drain_duties.h"
+#include "protocol/io/pulses.h"
+#include "protocol/roster/leave_dates.h"
 #include "protocol/roster/rings.h"
 
 namespace tenure {
@@ -15,18 +18,37 @@ bool has_its_pulse(const Roster& roster, HostId id) {
   return roster.pulse(id).stamp.incarnation() == roster.incarnation(id);
 }
 
-// The generation clock by which the ID's ended holders had been reset, at the latest. The board
-// does not date a verdict, and this daemon may have read it long afterwards.
-Generation ended_by(const Disks& disks, const Roster& roster, HostId id) {
-  const Generation learnt = roster.clock().at(roster.board().retired_at(id));
-  const Pulse& pulse = roster.pulse(id);
+// Whether this host's own pulses show that no long rollback of those disks has hidden a grant from
+// after that date. Without leave, such a claim would have had to ripen before the rollback.
+bool has_watched_since(const Disks& disks, const Roster& roster, DiskSet heard, Generation date) {
+  if (!roster.own_pulses()) return false;
+  const Time now = disks.scheduler().now();
+  const Generation today = roster.clock().at(now);
+  const Time then = now - Duration(today - std::min(today, date));
+  const Duration ripe = time_to_ripen(disks.timers());
+  return std::ranges::all_of(places_in(heard), [&](size_t place) {
+    const bool had_leave = leave_lasted_until(disks, roster, DiskSet(heard).reset(place)) >= then;
+    return roster.own_pulses()->watch(place).unsure_until(kNever, now, disks) <
+           (had_leave ? then - ripe : then + ripe);
+  });
+}
+
+// Whether a dead host can have had a grant that is hidden from those disks after that date. The
+// board does not date a verdict, and this daemon may have read it long afterwards.
+bool may_have_acted_after(const Disks& disks, const Roster& roster, HostId id, DiskSet heard,
+                          Generation date) {
+  if (roster.clock().at(roster.board().retired_at(id)) <= date) return false;
   if (!has_its_pulse(roster, id) || !disks.scheduler().defends("an-old-doubt-spares-new-offers"))
-    return learnt;
-  const Generation joined = pulse.clock - std::min<Generation>(pulse.clock, pulse.age.count());
-  // The giver, which is running, would have caught a rollback of over a fence time.
-  const Generation reset = std::max(pulse.clock, roster.board()[id].highest) +
-                           (2 * disks.longest_span().fence_with_drift()).count();
-  return std::min(learnt, roster.in_use(id) ? joined : reset);
+    return true;
+  // A short rollback hides only a grant under leave. Either it hides the next pulse too, or none
+  // was sent, and that leave ran out once the host was late.
+  const Timers& timers = disks.timers();
+  const Duration briefly = timers.renew + std::max(time_to_ripen(timers), 1s + kLeaveLasts);
+  // The giver, which is running, would have caught a long one of over a fence time.
+  const Duration unseen = has_watched_since(disks, roster, heard, date)
+                              ? briefly
+                              : 2 * disks.longest_span().fence_with_drift();
+  return std::max(roster.pulse(id).clock, roster.board()[id].highest) + unseen.count() > date;
 }
 
 }  // namespace
@@ -68,9 +90,7 @@ std::vector<HostId> hosts_in_doubt(const Disks& disks, const Roster& roster, Dis
 Task<> Doubts::read_up(const Bid& bid) {
   std::vector<HostId> ids = hidden_from(bid);
   std::erase_if(ids, [&](HostId id) {
-    const bool bars_the_offer = may_have_taken(bid, id);
-    if (bars_the_offer && !has_its_pulse(roster_, id)) return false;
-    const bool matters = bars_the_offer || owed(bid, id).any();
+    const bool matters = may_have_taken(bid, id) || owed(bid, id).any();
     const auto read = read_at_.find(id);
     return !matters || (read != read_at_.end() && read->second >= roster_.board().retired_at(id));
   });
@@ -82,6 +102,15 @@ Task<> Doubts::read_up(const Bid& bid) {
   const Reading reading =
       co_await roster_.read(std::move(ranges), {From::kMajority, Lane::kBallot});
   for (const HostId id : ids) read_at_[id] = reading.started();
+}
+
+// A hidden holder wrote to the same image as any earlier one whose entry says where that is.
+DiskSet Doubts::owed(const Bid& bid, HostId id) const {
+  DiskSet image;
+  for (const EarlierWriter& writer : bid.writers)
+    image |= must_drain(writer.image_disks, bid.image_disks);
+  if (image.none() || !scheduler_.defends("a-known-image-narrows-a-doubt")) image = bid.image_disks;
+  return bid.drains() & image & undrained_in_doubt(disks_, roster_, id);
 }
 
 DiskSet Doubts::drain(const Bid& bid) {
@@ -111,10 +140,12 @@ std::optional<Outcome> Doubts::undrained(const Bid& bid, DiskSet awaits) {
 }
 
 // No drain ends this doubt, as the image may have changed under the giver. Only the missing disk's
-// return does, even if an heir has written over the record there: see journal/bugs/A402.md.
+// return does. The ID gets no heir meanwhile: see read_predecessor.
 bool Doubts::may_have_taken(const Bid& bid, HostId id) const {
-  return bid.takes_offer() && !shares_two_with_any_majority(disks_, bid.sight.heard) &&
-         ended_by(disks_, roster_, id) > std::max(bid.presents, bid.offer_date);
+  return bid.takes_offer() && !roster_.in_use(id) &&
+         !shares_two_with_any_majority(disks_, bid.sight.heard) &&
+         may_have_acted_after(disks_, roster_, id, bid.sight.heard,
+                              std::max(bid.presents, bid.offer_date));
 }
 
 bool Doubts::may_have_taken_the_offer(const Bid& bid) const {

@@ -47,9 +47,7 @@ class Doubts {
   std::vector<HostId> hidden_from(const Bid& bid) const {
     return hosts_in_doubt(disks_, roster_, bid.sight.heard);
   }
-  DiskSet owed(const Bid& bid, HostId id) const {
-    return bid.drains() & undrained_in_doubt(disks_, roster_, id);
-  }
+  DiskSet owed(const Bid& bid, HostId id) const;
   bool may_have_taken(const Bid& bid, HostId id) const;
   Time last_undrained_verdict(const Bid& bid) const;
 

@@ -155,6 +155,8 @@ Task<> Joiner::keep_looking_for_a_pioneer() {
   first_look_ = looked_ = scheduler_.now();
   for (uint64_t pioneer = marks.pioneer;;) {
     const std::vector<HostId> peers = roster_.live_ids();
+    const bool knew_the_mark = roster_.board().marks_read() != kLongAgo &&
+                               scheduler_.now() > first_look_ + time_to_ripen(disks_.timers());
     co_await scheduler_.sleep(disks_.timers().renew);
     const Time began = scheduler_.now();
     const bool looks = lacks_a_disk() || scheduler_.defends("a-joiner-with-every-disk-looks");
@@ -164,7 +166,13 @@ Task<> Joiner::keep_looking_for_a_pioneer() {
     const bool one_has_left =
         std::ranges::any_of(peers, [this](HostId id) { return roster_.record(id).left; }) &&
         scheduler_.defends("a-leaver-may-have-let-a-host-in");
-    if (std::exchange(pioneer, marks.pioneer) != pioneer || one_has_left) saw_a_pioneer_ = true;
+    if (std::exchange(pioneer, marks.pioneer) == pioneer && !one_has_left) continue;
+    // The first looks find the last start's mark. It hides no more than a look that was missed.
+    if (knew_the_mark) {
+      saw_a_pioneer_ = true;
+    } else {
+      first_saw_the_mark_ = scheduler_.now();
+    }
   }
 }
 
@@ -470,6 +478,7 @@ Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time arme
   const Time blind_since = disks_.blind_since();
   const Step step = disks_.step();
   const bool has_an_unseen_pioneer = saw_a_pioneer_ && !any_runs();
+  const Time first_mark = any_runs() ? kLongAgo : first_saw_the_mark_;
   co_await await_open_cluster();
   // The board may be all that is left of an earlier claim or record, and no audit has read it.
   if (disks_.puts_off_audit() && scheduler_.defends("an-unaudited-heir-heeds-the-board")) {
@@ -525,7 +534,8 @@ Task<std::unique_ptr<Membership>> Joiner::take(HostId id, Epoch epoch, Time arme
   if (!disks_.has_only_one() &&
       (lacks_a_disk() || scheduler_.defends("a-joiner-with-every-disk-looks"))) {
     // That host may have renewed until a rollback at any time before this one's first pulse.
-    const Time until = has_an_unseen_pioneer ? scheduler_.now() : missed_a_look_;
+    const Time until =
+        has_an_unseen_pioneer ? scheduler_.now() : std::max(missed_a_look_, first_mark);
     member->note_missed_hosts({first_look_, until, disks_.all()});
   }
   co_return member;

@@ -82,6 +82,7 @@ class Joiner {
   Time held_back_at_ = kLongAgo;
   Time first_look_ = kLongAgo;
   Time looked_ = kLongAgo;  // When the last look for a pioneer began.
+  Time first_saw_the_mark_ = kLongAgo;
   Time missed_a_look_ = kLongAgo;
   Time open_again_at_ = kLongAgo;
   Time board_read_ = kLongAgo;

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/in_quotes.h"
+#include "protocol/core/doubts.h"
 #include "protocol/layout/entry.h"
 
 namespace tenure {
@@ -15,6 +16,18 @@ Task<> read_record(Disks& disks, Roster& roster, HostId id) {
   disks.scheduler().reached("join: the predecessor's record is bad");
   co_await roster.read({disks.layout().notice_page(id)}, From::kMajority);
   roster.hidden().note_bad_record();
+}
+
+// Whether a rollback may be hiding the holder's last record from every disk that answers.
+Task<bool> stays_in_doubt(Disks& disks, Roster& roster, HostId id) {
+  const auto is_in_doubt = [&](DiskSet heard) {
+    return std::ranges::count(hosts_in_doubt(disks, roster, heard), id) > 0;
+  };
+  if (!is_in_doubt({}) || !disks.scheduler().defends("an-heir-in-doubt-awaits-open-offers"))
+    co_return false;
+  const SectorNo record = disks.layout().record(id);
+  const Reading reading = co_await roster.read({record}, From::kWhole);
+  co_return is_in_doubt(reading.intact(record));
 }
 
 // Returns nothing if a disk that cannot be read may tell of more.
@@ -57,7 +70,9 @@ Task<std::optional<HostId>> find_a_giver(Disks& disks, Roster& roster) {
 
 Task<std::optional<TakenOffers>> read_predecessor(Disks& disks, Roster& roster, HostId id) {
   co_await read_record(disks, roster, id);
-  if (auto offers = co_await read_taken_offers(disks, roster, id)) co_return offers;
+  if (!co_await stays_in_doubt(disks, roster, id)) {
+    if (auto offers = co_await read_taken_offers(disks, roster, id)) co_return offers;
+  }
 
   // What it took does not matter once no offer is open.
   const std::optional<HostId> giver = co_await find_a_giver(disks, roster);

@@ -7,18 +7,6 @@ namespace {
 
 using testing::Not;
 
-// A402. The heir writes over the only entry that says that the offer was taken.
-TEST(HiddenTakers, KeepAnOfferTakenThoughTheirIdHasAnHeir) {
-  const ExpectedBreach bug{"by presenting generation"};
-  ErasedUnderLeave cluster({}, true);
-  cluster.wait(1min);
-  cluster.world.start(kHolder, {.host_id = cluster.holders_id});
-  ASSERT_TRUE(cluster.joins(kHolder));
-  cluster.wait(ErasedUnderLeave::kStall);
-  const Ask back{.lease = cluster.lease, .wait = 2min, .presents = cluster.offered};
-  EXPECT_THAT(cluster.await(cluster.ask(kRival, back)), Not(granted()));
-}
-
 // A407. As in LostFlags, but the holder's second flag never lands.
 TEST(HiddenTakers, KeepAGrantThoughTheirFlagsAreHeldUp) {
   const ExpectedBreach bug{"takes vm"};

@@ -51,6 +51,7 @@ class UnwatchedDeath : public Stage {
   UnwatchedDeath() : Stage({.ids = 8}) {
     wait(2min);
     id = *id_of(kWitness);
+    EXPECT_THAT(acquire(kWitness, image_on(kB)), granted());
     kill_disk(kC);
     wait(20s);
     kill_host(kWitness);

@@ -52,6 +52,25 @@ TEST(HiddenHolders, MayHaveTakenAnOffer) {
   }
 }
 
+// A402. An heir would write over the only entry that says that the offer was taken.
+TEST(HiddenHolders, KeepAnOfferTakenThoughAHostWantsTheirId) {
+  ErasedUnderLeave cluster({}, true);
+  cluster.wait(1min);
+  cluster.world.start(kHolder, {.host_id = cluster.holders_id});
+  cluster.wait(ErasedUnderLeave::kStall);
+  EXPECT_TRUE(cluster.joins(kHolder));
+  const Ask back{.lease = cluster.lease, .wait = 2min, .presents = cluster.offered};
+  EXPECT_THAT(cluster.await(cluster.ask(kRival, back)), Not(granted()));
+}
+
+// A414. The dead host's own entry says where that image is.
+TEST(HiddenHolders, HoldUpNoTakerOfAnImageThatIsKnownToBeElsewhere) {
+  UnwatchedDeath cluster;
+  EXPECT_THAT(cluster.acquire_unmapped(kRival), Not(granted()));
+  const Ask unmapped{.lease = image_on(kB), .wait = 20s, .names_disk = false};
+  EXPECT_THAT(cluster.await(cluster.ask(kRival, unmapped)), granted());
+}
+
 // A401. The first reader's image is elsewhere.
 TEST(HiddenHolders, AreDrainedForByAReaderThatJoinsItsHostsShare) {
   ErasedUnderLeave cluster({});
