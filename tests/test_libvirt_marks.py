@@ -88,6 +88,18 @@ def test_nor_is_one_that_crashes_once_its_disks_may_have_changed(migration, star
     assert starts.read_text() == ""
 
 
+@pytest.mark.xfail(strict=True, reason="A313", raises=pytest.fail.Exception)
+def test_a_destination_that_gives_no_mark_does_not_lose_it(migration, monkeypatch):
+    """A host with no tenure-ha does what one of release 0.5.0 does."""
+    migration.prepare()
+    migration.switch(monkeypatch)
+    migration.qemu.process.kill()
+    tell_of_end(migration.destination, "crashed")
+    if eventually(lambda: {None: "gone", "parked": "kept", "down": "kept"}.get(
+            state_on(migration.beta))) == "gone":
+        pytest.fail("it is in no list")
+
+
 @pytest.fixture
 def marked(vm):
     """It does not hear its power button."""

@@ -186,13 +186,24 @@ def test_a_guest_that_outlasts_the_command_is_parked_when_it_stops(site):
 
 def test_it_keeps_its_room_on_a_host_that_is_over_its_limit(fleet):  # noqa: F811
     """K771 and K781."""
-    fleet.serve(0, 'memory = "1 GiB"')
-    fleet.run(0, "vm", "--memory=2GiB")
+    fleet.serve(0, 'memory = "3 GiB"')
+    for name in "vm", "other":
+        fleet.run(0, name, "--memory=2GiB")
     for verb in "park", "unpark":
         assert fleet.lab.run(0, "tenure", verb, "vm").returncode == 0
     events = ("tenure", "events", "--kind", "restart")
     assert "was parked on host-0" in wait_until(
         lambda: (said := fleet.lab.run(0, *events).stdout) and '"vm"' in said and said, "the event")
+
+
+def test_one_that_would_not_fit_after_a_reboot_is_left_running(fleet):  # noqa: F811
+    """A307."""
+    fleet.serve(0, 'memory = "3 GiB"')
+    fleet.run(0, "vital", "--memory=2GiB", "--priority=1")
+    guest = fleet.run(0, "vm", "--memory=2GiB")
+    ends = outcomes(fleet.lab.run(0, "tenure", "park", "--all", "--json"))
+    assert ends["vital"][0] == "parked" and "over its limit" in ends["vm"][1]
+    assert guest.poll() is None
 
 
 def test_one_that_no_service_would_start_is_left_running(fleet):  # noqa: F811

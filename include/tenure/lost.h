@@ -3,6 +3,7 @@
 // What dead hosts held, and how to start it again. See docs/reference/lost.md.
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -100,6 +101,9 @@ struct HostFacts {
   bool starts_libvirt = false;
   bool starts_commands = false;
   uint32_t host_id = 0;  // Only a list gives it.
+  // How much more they could add up to, if nothing else used the host's memory. A guest with no
+  // definition takes from this first. Release 0.5.0 does not say.
+  std::optional<uint64_t> spare_bytes;
 
   bool operator==(const HostFacts&) const = default;
 };

@@ -12,7 +12,7 @@ Under libvirt 9.0, a guest was defined on two hosts. It got an external snapshot
 
 ## Cause
 
-A guest that is stopped leaves every will, so nothing knows its last disks. A base does not know its overlays.
+A guest that is stopped leaves every will, so nothing knows its last disks. A base does not know its overlays. Nor does a running guest show whether a disk was added or removed for good.
 
 ## What was tried
 

@@ -15,7 +15,7 @@ A guest was defined on two hosts, got a snapshot on the first, and was rescued o
 
 ## Fix
 
-When a guest comes from another host to one that has it defined with other images, the hook notes that durably before the guest runs. A start from the noted images is refused. Once libvirtd can be asked, the hook defines the guest as it runs, and keeps the old XML.
+When a guest comes from another host to one that has it defined with other images, the hook notes that durably before the guest runs. A start from the noted images is refused. Once libvirtd can be asked, the hook gives that definition the guest's present images, and keeps the old XML.
 It does the same to any definition that would write a backing file of the running guest, which mends those that 0.5.0 has left. A drain passes `--undefinesource`.
 
 To refuse alone would have left the operator with no right XML once the guest had stopped. A rescue on the guest's own host is left out, as a difference there is a pending `--config` change.
@@ -24,4 +24,4 @@ To refuse alone would have left the operator with no right XML once the guest ha
 
 ## Cost
 
-A drained guest loses its autostart. Pending changes in a definition that is replaced must be made again.
+A drained guest loses its autostart.

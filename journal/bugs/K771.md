@@ -15,7 +15,7 @@ The limit was put on a guest that had never left the host's books. And `park` as
 
 ## Fix
 
-A guest that is parked here keeps its room. `park` leaves a guest running unless this host's `tenure-ha` can start its kind, or the packing's own test finds another host for it.
+A guest that is parked here keeps its room. `park` leaves a guest running unless the packing's own test finds a host for it: see [A307](A307.md).
 
 ## Cost
 

@@ -48,6 +48,8 @@ class Hypervisor {
   virtual uint64_t room(uint64_t promised, uint64_t unclaimed) const = 0;
   // What they may add up to. The other hosts are told of each change, so it should be steady.
   virtual uint64_t limit(uint64_t promised) const { return promised + room(promised, 0); }
+  // The same, if nothing else used this host's memory.
+  virtual uint64_t most() const { return limit(0); }
   // The guest is to take the lease itself, which this host has rescued at that generation.
   // It `is_at_home` if this host is known to have run it last.
   virtual Task<Result<>> start(std::string lease, uint64_t generation, Definition definition,

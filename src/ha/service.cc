@@ -66,7 +66,8 @@ Task<> Service::keep_offering() {
     HostFacts facts{.memory_bytes = memory - std::min(memory, rescues_.hidden_memory(here)),
                     .labels = labels_,
                     .starts_libvirt = hypervisor_.can_start(std::string(kLibvirt)),
-                    .starts_commands = hypervisor_.can_start("command")};
+                    .starts_commands = hypervisor_.can_start("command"),
+                    .spare_bytes = std::max(hypervisor_.most(), memory) - memory};
     std::ignore = co_await daemon_.offer_room(std::move(facts));
     co_await scheduler_.sleep(kOfferEvery);
   }

@@ -19,13 +19,13 @@ class Starter final : public Hypervisor {
   bool can_start(const std::string& kind) const override;
   uint64_t room(uint64_t promised, uint64_t unclaimed) const override;
   uint64_t limit(uint64_t promised) const override;
+  uint64_t most() const override;
   Task<Result<>> start(std::string lease, uint64_t generation, Definition definition,
                        bool is_at_home) override;
   bool holds(const GuestFacts& guest, uint64_t generation) const override;
 
  private:
   const std::vector<std::string>& command_for(const std::string& kind) const;
-  uint64_t most() const;
 
   EventLoop& loop_;
   const HaConfig config_;

@@ -126,7 +126,8 @@ auto fields(OneOf<LostQuery> auto& v) {
   return std::tie(v.estates, v.names, v.only_defined, v.unchecked, v.scope);
 }
 auto fields(OneOf<HostFacts> auto& v) {
-  return std::tie(v.memory_bytes, v.labels, v.starts_libvirt, v.starts_commands, v.host_id);
+  return std::tie(v.memory_bytes, v.labels, v.starts_libvirt, v.starts_commands, v.host_id,
+                  v.spare_bytes);
 }
 auto fields(OneOf<LostList> auto& v) { return std::tie(v.leases, v.unlisted, v.scope, v.hosts); }
 auto fields(OneOf<Estate> auto& v) {
@@ -200,6 +201,8 @@ template <>
 constexpr size_t kOptionalFields<Estates> = 1;
 template <>
 constexpr size_t kOptionalFields<GuestFacts> = 4;
+template <>
+constexpr size_t kOptionalFields<HostFacts> = 1;
 template <>
 constexpr size_t kOptionalFields<AboutLost> = 7;
 template <>

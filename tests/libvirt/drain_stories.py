@@ -242,6 +242,34 @@ def test_so_does_a_guest_with_no_definition(either_site):
     assert sorted(events) == ["failed", "moved"]
 
 
+def test_but_not_twice_if_linux_counts_it_already(either_site):
+    """A308. With no `memory`, a host offers what is available: here 144 of 320 MiB."""
+    alpha, beta, _ = either_site.hosts
+    beta.file("/run/meminfo").write_text("MemTotal: 327680 kB\nMemAvailable: 147456 kB\n")
+    beta.shell("mount --bind /run/meminfo /proc/meminfo")
+    serve(either_site, "", "", 'memory = "1 MiB"')
+    for number in range(5):
+        run(beta, f"other-{number}", "restart='no'")
+    run(alpha, "vm")
+    assert ends_of(alpha.spawn_tenure(*drain_words(alpha))) == {"vm": ("moved", "host-1")}
+
+
+@pytest.mark.xfail(strict=True, reason="A312", raises=pytest.fail.Exception)
+def test_one_that_its_destination_cannot_start_again_starts_elsewhere(either_site):
+    site = either_site
+    alpha, *others = site.hosts
+    serve(site)
+    run(alpha, "vm", image=site.boot)
+    gate = Gate("vm", others)
+    drain = alpha.spawn_tenure(*drain_words(alpha))
+    target, qemu = stop_after_the_take(site, gate)
+    target.add_hook("refuse", '[ "$2" != prepare ] || exit 1')
+    os.kill(qemu, signal.SIGKILL)
+    ends_of(drain)
+    if not any(map(running, site.hosts)):
+        pytest.fail("it is down, though another host could start it")
+
+
 def test_a_backup_is_left_to_run(either_site):
     """K775."""
     alpha = either_site.hosts[0]

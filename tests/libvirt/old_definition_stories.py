@@ -1,9 +1,12 @@
 """A host has a definition of a guest that is older than the guest's snapshot."""
 
+import os
+import signal
 from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from comeback_stories import await_definition
+from drain_stories import Gate, ends_of, stop_after_the_take
 from lab import wait_until
 from planned_stories import CRASHES, boot, drain_words, outcomes, run, serve
 from steps import make_overlay, migration, take_snapshot, with_automatic_leases
@@ -65,6 +68,39 @@ def test_until_then_it_starts_nothing(defined_site):
     beta.file("/run/allowed").touch()
     alpha.virsh("destroy", "vm")
     assert "has had other disks since" in beta.refusal("start", "vm")
+
+
+def test_a_disk_that_is_plugged_in_for_one_run_does_not_outdate_it(defined_site):
+    """A310. The snapshot does, and only that is mended."""
+    site = defined_site
+    alpha, beta, _ = site.hosts
+    overlay = snapshot_behind_betas_back(site)
+    alpha.virsh("attach-disk", "vm", site.other.path, "vdb", "--live", "--cache", "none")
+    await_definition(alpha, "ready")
+    alpha.defines = False
+    alpha.virsh(*migration(beta))
+    wait_until(lambda: overlay.path in beta.virsh("domblklist", "vm", "--inactive"), "the mending")
+    assert site.other.path not in beta.virsh("domblklist", "vm", "--inactive")
+
+
+@pytest.mark.parametrize("victim", ["libvirtd", "QEMU"])
+def test_a_drain_leaves_none_behind_though_its_migration_breaks(defined_site, victim):
+    """A311, and A309 for the option."""
+    site = defined_site
+    alpha, *others = site.hosts
+    serve(site)
+    run(alpha, "vm", image=site.boot)
+    gate = Gate("vm", others)
+    drain = alpha.spawn_tenure(*drain_words(alpha), "--undefinesource")
+    target, qemu = stop_after_the_take(site, gate)
+    if victim == "libvirtd":
+        CRASHES[victim](site, target)
+    os.kill(qemu, signal.SIGKILL)
+    assert ends_of(drain)["vm"][0] == "moved"
+    assert alpha.virsh("list", "--all", "--name") == ""
+    assert target.virsh("list", "--persistent", "--name") == "vm"
+    target.virsh("destroy", "vm")
+    target.virsh("start", "vm")
 
 
 def test_a_pending_change_outlasts_a_start_on_the_guests_own_host(defined_site):

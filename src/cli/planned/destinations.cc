@@ -16,7 +16,17 @@ std::map<HostId, ha::Berth> Destinations::berths_in(const Survey& survey) const 
   for (const auto& [id, host] : hosts_) {
     if (host_now() < host.passed_over_until) berths.erase(id);
     if (!berths.contains(id)) continue;
-    for (const auto& [lease, guest] : host.unlisted) survey.count_in(berths.at(id), guest);
+    // Linux counts a guest that has settled there, so the host's offer may allow for it already.
+    uint64_t allowed = survey.offer_of(id)->spare_bytes.value_or(UINT64_MAX);
+    for (auto [lease, guest] : host.unlisted) {
+      const LostLease* const listed = survey.find(lease);
+      if (listed != nullptr && listed->host_id == id && !host.sent.contains(lease)) {
+        const uint64_t part = std::min(allowed, guest.guest.memory_bytes);
+        allowed -= part;
+        guest.guest.memory_bytes -= part;
+      }
+      survey.count_in(berths.at(id), guest);
+    }
   }
   return berths;
 }
@@ -41,6 +51,7 @@ void Destinations::ask(HostId host, const Survey& survey) {
 void Destinations::note_arrival(HostId host, const LostLease& guest) {
   const std::scoped_lock lock(mutex_);
   hosts_[host].unlisted[guest.name] = guest;
+  hosts_[host].sent.insert(guest.name);
 }
 
 void Destinations::pass_over(HostId host, std::string why) {

@@ -27,6 +27,7 @@ class Destinations {
  private:
   struct Destination {
     std::map<std::string, LostLease> unlisted;  // By lease.
+    std::set<std::string> sent;                 // By this drain.
     Time passed_over_until = kLongAgo;
     std::string why;
   };

@@ -6,6 +6,7 @@
 #include <sstream>
 #include <thread>
 
+#include "libvirt/comeback/persistent.h"
 #include "libvirt/comeback/xml.h"
 #include "platform/clock.h"
 
@@ -43,11 +44,12 @@ std::set<std::string> words_in(const std::string& text) {
 // switch would leave the guest paused at both ends.
 Result<> Migrator::migrate(const std::string& uuid, const std::string& host, Duration patience,
                            const std::function<bool()>& is_wanted) const {
-  std::vector<std::string> words{"migrate",  "--live", "--p2p",     "--auto-converge",
-                                 "--domain", uuid,     "--desturi", for_host(uri_, host)};
+  std::vector<std::string> words{"--live", "--p2p", "--auto-converge"};
   // A definition that stayed here would miss the guest's next snapshot.
-  if (says(site_.virsh({"list", "--persistent", "--uuid"}), uuid))
-    words.insert(words.end(), {"--persistent", "--undefinesource"});
+  if (is_defined(uuid, "")) words.insert(words.end(), {"--persistent", "--undefinesource"});
+  // virsh refuses an option that is given twice.
+  std::erase_if(words, [&](const auto& word) { return std::ranges::count(options_, word) > 0; });
+  words.insert(words.begin(), {"migrate", "--domain", uuid, "--desturi", for_host(uri_, host)});
   for (const std::string& option : options_) words.push_back(for_host(option, host));
   const Time deadline = host_now() + patience;
   auto virsh = std::async(std::launch::async, [&] { return site_.virsh(words, "", patience); });
@@ -64,6 +66,25 @@ Result<> Migrator::migrate(const std::string& uuid, const std::string& host, Dur
 void Migrator::call_off(const std::string& uuid) const {
   if (job_of(uuid) == "Outgoing migration")
     std::ignore = site_.virsh({"domjobabort", "--domain", uuid});
+}
+
+bool Migrator::is_defined(const std::string& uuid, const std::string& uri) const {
+  return says(site_.virsh({"list", "--all", "--persistent", "--uuid"}, uri), uuid);
+}
+
+Result<> Migrator::move_definition(const std::string& uuid, const std::string& host) const {
+  if (!is_defined(uuid, "")) return {};
+  const std::string there = for_host(uri_, host);
+  if (!is_defined(uuid, there)) {
+    const auto own = site_.virsh({"dumpxml", "--inactive", "--security-info", "--domain", uuid});
+    const auto live = site_.virsh({"dumpxml", "--domain", uuid}, there);
+    if (!own || !live) return failure("{}", own ? live.error() : own.error());
+    // The guest may have got a snapshot since.
+    const Result<> defined = libvirt::define(libvirt::with_images_of(*live, *own), there);
+    if (!defined) return defined;
+  }
+  return site_.virsh({"undefine", "--keep-nvram", "--keep-tpm", "--domain", uuid})
+      .map([](const auto&) {});
 }
 
 bool Migrator::runs_on(const std::string& uuid, const std::string& host) const {

@@ -19,6 +19,8 @@ class Migrator {
   // It is called off once it has outlasted `patience`, or `is_wanted` returns false.
   Result<> migrate(const std::string& uuid, const std::string& host, Duration patience,
                    const std::function<bool()>& is_wanted) const;
+  // For a guest that runs there, though its migration did not end well.
+  Result<> move_definition(const std::string& uuid, const std::string& host) const;
   bool runs_on(const std::string& uuid, const std::string& host) const;
 
   // The UUIDs of all that have a QEMU here, or there. The second waits for a libvirtd to restart.
@@ -32,6 +34,7 @@ class Migrator {
   std::string reason_for_pause(const std::string& uuid) const;
 
  private:
+  bool is_defined(const std::string& uuid, const std::string& uri) const;
   void call_off(const std::string& uuid) const;
 
   const Site& site_;

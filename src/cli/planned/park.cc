@@ -83,16 +83,31 @@ std::string obstacle_to_parking(const LostLease& guest, const Guests& here, cons
   return std::ranges::any_of(here, would_end_too) ? "its process runs other guests too" : "";
 }
 
-// Empty if tenure-ha could start the guest again. Here it keeps its room while it is parked.
-std::string obstacle_to_its_return(const LostLease& guest, const Survey& survey) {
-  const ha::Wants wants(guest);
-  const auto own =
-      std::ranges::find(survey.fleet.hosts, survey.status.host_id, &HostFacts::host_id);
-  if (own != survey.fleet.hosts.end() && ha::Berth::of(*own).can_start(wants)) return "";
-  const auto fits = [&](const auto& each) { return each.second.fits(wants); };
-  if (std::ranges::any_of(survey.forecast.berths(), fits)) return "";
-  return "it would not come back, so it runs on: tenure-ha cannot start it here, and " +
-         survey.forecast.why_is_left_over(wants);
+// Says why each of those guests would not come back after a reboot, by its lease. This host then
+// takes its own by priority and size, within its limit, and the others are packed with the rest.
+std::map<std::string, std::string> find_stranded(const Guests& guests, const Survey& survey) {
+  const HostFacts* const offer = survey.offer_of(*survey.status.host_id);
+  ha::Berth home = offer != nullptr ? ha::Berth::of(*offer) : ha::Berth();
+  if (offer != nullptr) home.free += offer->spare_bytes.value_or(0);
+  std::vector<ha::Wants> all(guests.begin(), guests.end());
+  std::ranges::sort(all, std::greater(), [](const ha::Wants& guest) {
+    return std::tie(guest.priority, guest.memory, guest.guest->name);
+  });
+  std::vector<ha::Wants> rest;
+  for (const ha::Wants& guest : all)
+    home.fits(guest) ? home.take(guest.guest->guest) : rest.push_back(guest);
+  std::vector<const ha::Berth*> others;
+  for (const auto& [id, berth] : survey.forecast.berths()) others.push_back(&berth);
+  const std::vector<HostId> hosts = ha::pack(others, rest);
+  std::map<std::string, std::string> stranded;
+  for (size_t i = 0; i < rest.size(); ++i) {
+    if (hosts[i] != 0) continue;
+    stranded[rest[i].guest->name] = fmt::format(
+        "it would not come back, so it runs on: {}, and {}",
+        home.suits(rest[i]) ? "this host is over its limit" : "tenure-ha cannot start it here",
+        survey.forecast.why_is_left_over(rest[i]));
+  }
+  return stranded;
 }
 
 // Takes each guest from running to parked.
@@ -102,8 +117,7 @@ class Parker {
 
   int run(const Guests& chosen) {
     for (const LostLease& guest : chosen) progress_.expect(guest);
-    if (const Expected<> checked = find_the_stranded(chosen); !checked)
-      return report(checked.error());
+    if (const Expected<> checked = look_ahead(chosen); !checked) return report(checked.error());
     began_ = host_now();
     for (;; std::this_thread::sleep_for(kLookEvery)) {
       const Expected<Guests> here = site_.guests_here();
@@ -123,16 +137,16 @@ class Parker {
     std::string trouble;
   };
 
-  Expected<> find_the_stranded(const Guests& chosen) {
+  Expected<> look_ahead(const Guests& chosen) {
     for (const Time end = host_now() + kTimeForAnOffer;; std::this_thread::sleep_for(kLookEvery)) {
       const Expected<std::shared_ptr<const Survey>> survey = Survey::take(site_);
       if (!survey) return tl::unexpected(survey.error());
-      stranded_.clear();
-      for (const LostLease& guest : chosen) {
-        if (guest.parked_at != 0 || guest.defined == Defined::kNone) continue;
-        if (std::string why = obstacle_to_its_return(guest, **survey); !why.empty())
-          stranded_[guest.name] = std::move(why);
-      }
+      Expected<Guests> guests = site_.guests_here();
+      if (!guests) return tl::unexpected(guests.error());
+      std::erase_if(*guests, [&](const LostLease& guest) {
+        return guest.defined == Defined::kNone || (guest.parked_at == 0 && !find(chosen, guest));
+      });
+      stranded_ = find_stranded(*guests, **survey);
       if (stranded_.empty() || host_now() > end) return {};
     }
   }
@@ -143,7 +157,8 @@ class Parker {
     if (guest->state == GuestState::kParked) return progress_.done(was, "parked", "is parked");
     if (const std::string why = obstacle_to_parking(*guest, here, chosen); !why.empty())
       return progress_.fail(was, why);
-    if (stranded_.contains(was.name)) return progress_.fail(was, stranded_.at(was.name));
+    if (was.parked_at == 0 && stranded_.contains(was.name))
+      return progress_.fail(was, stranded_.at(was.name));
     if (wishes_.is_dry) return progress_.done(was, "planned", "would be shut down and parked");
     Note& note = notes_[was.name];
     const bool is_late = host_now() > began_ + wishes_.timeout;

@@ -27,6 +27,11 @@ const LostLease* Survey::find(const std::string& lease) const {
   return found == fleet.leases.end() ? nullptr : &*found;
 }
 
+const HostFacts* Survey::offer_of(HostId host) const {
+  const auto found = std::ranges::find(fleet.hosts, host, &HostFacts::host_id);
+  return found == fleet.hosts.end() ? nullptr : &*found;
+}
+
 bool Survey::counts(const std::string& lease, HostId host) const {
   const LostLease* const listed = find(lease);
   return listed != nullptr && listed->host_id == host && listed->guest.memory_bytes != 0;

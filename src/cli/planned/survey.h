@@ -13,6 +13,7 @@ struct Survey {
 
   const std::string& name_of(HostId id) const;
   const LostLease* find(const std::string& lease) const;
+  const HostFacts* offer_of(HostId host) const;
   // Whether that host's will has the guest, with its size.
   bool counts(const std::string& lease, HostId host) const;
   // Takes the guest's room from the berth, unless that is so.

@@ -210,9 +210,13 @@ void Trip::follow_up(const Survey& survey, bool has_a_copy) {
                                     : "it has no lease here: see `tenure doctor`");
   } else if (const std::string& host = listed->host_name;
              listed->state == GuestState::kRunning && means_.migrator.runs_on(uuid, host)) {
-    if (!has_a_copy || (is_stale && means_.site.virsh({"destroy", "--domain", uuid})))
+    if (has_a_copy && !is_stale) {
+      fail_after(kPatience, fmt::format("it runs on {}, and has a copy here too", host));
+    } else if (const Result<> cleared = clear_away(host, has_a_copy); !cleared) {
+      fail_after(kPatience, fmt::format("it runs on {}, but {}", host, cleared.error()));
+    } else {
       return conclude(listed->host_id, host, "runs on " + host);
-    fail_after(kPatience, fmt::format("it runs on {}, and has a copy here too", host));
+    }
   } else if (listed->state == GuestState::kLost && listed->defined != Defined::kReady) {
     fail(fmt::format("it was lost with {}, and has no definition to start from{}", host, copy));
   } else if (awaits_its_images(host)) {
@@ -222,10 +226,19 @@ void Trip::follow_up(const Survey& survey, bool has_a_copy) {
                listed->state == GuestState::kRunning
                    ? fmt::format("{} has its lease, but is not seen to run it{}", host, copy)
                    : fmt::format("it has ended on {}, and has not been started again: "
-                                 "see `tenure guests --problems`{}",
+                                 "see tenure-ha's log there{}",
                                  host, copy));
   }
   std::this_thread::sleep_for(kLookAtGuestsEvery);
+}
+
+// The copy goes last, as it is all that shows a later drain that something is left to do.
+Result<> Trip::clear_away(const std::string& host, bool has_a_copy) const {
+  const std::string uuid = uuid_of(guest_);
+  if (const Result<> moved = means_.migrator.move_definition(uuid, host); !moved)
+    return failure("is still defined here: {}", moved.error());
+  const auto ended = has_a_copy ? means_.site.virsh({"destroy", "--domain", uuid}) : std::string();
+  return ended ? Result<>() : failure("has a copy here too: {}", ended.error());
 }
 
 // The other host keeps an ended QEMU's images until it has proof that the writes have ended, and

@@ -53,6 +53,7 @@ class Trip {
   bool is_as_packed(const LostLease& held) const;
   void migrate(const Route& route);
   void conclude(HostId host, const std::string& name, std::string_view text);
+  Result<> clear_away(const std::string& host, bool has_a_copy) const;
   bool awaits_its_images(const std::string& host);
 
   const Means& means_;

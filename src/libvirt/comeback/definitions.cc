@@ -221,7 +221,7 @@ class Publisher {
   void mend_persistent_definition() const {
     const std::optional<GuestStatus> guest = libvirtd_.status(name_);
     if (live_.empty() || !guest || is_superseded(*guest)) return;
-    if (const Result<> mended = replace_if_outdated(libvirtd_, name_, live_); !mended)
+    if (const Result<> mended = mend_if_outdated(libvirtd_, name_, live_); !mended)
       report(name_, "has an outdated definition here", mended.error());
   }
 

@@ -16,7 +16,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-// It is a copy of that definition, and is kept under another name once that is replaced.
+// It is a copy of that definition, and is kept under another name once that is mended.
 fs::path note_of(const Libvirtd& libvirtd, const std::string& guest) {
   return libvirtd.root() / "var/lib/tenure/outdated-guests" / (guest + ".xml");
 }
@@ -52,6 +52,14 @@ Result<> check_no_base(const GuestStatus& guest, const GuestStatus& then) {
   return {};
 }
 
+// A disk that only one of the two has may have been plugged in or out just for this run.
+bool has_moved_on(const GuestStatus& defined, const GuestStatus& running) {
+  return std::ranges::any_of(defined.disks, [&](const GuestStatus::Disk& disk) {
+    const auto now = std::ranges::find(running.disks, disk.target, &GuestStatus::Disk::target);
+    return now != running.disks.end() && !has_image_of(running.disks, disk);
+  });
+}
+
 // Whether the guest would start on the very images of the definition that is noted.
 bool is_as_noted(const Libvirtd& libvirtd, const std::string& name, const GuestStatus& guest) {
   const GuestStatus noted = read_definition(contents_of(note_of(libvirtd, name)), libvirtd.pools());
@@ -82,7 +90,7 @@ Result<> note_if_outdated(const Libvirtd& libvirtd, const GuestStatus& guest) {
   if (!has_run_elsewhere || defined.uuid != guest.uuid) return {};
   const std::string live =
       without_transient_overlays(definition_in(libvirtd.status_file(guest.name)));
-  if (check_same_images(defined, read_definition(live, libvirtd.pools()))) return {};
+  if (!has_moved_on(defined, read_definition(live, libvirtd.pools()))) return {};
   return write_note(libvirtd, guest.name);
 }
 
@@ -94,31 +102,35 @@ Result<> check_not_outdated(const Libvirtd& libvirtd, const GuestStatus& guest) 
       in_quotes(note_of(libvirtd, guest.name).native()));
 }
 
-// The XML has the guest's passwords, so it goes into no file that has a name.
-Result<> replace_if_outdated(const Libvirtd& libvirtd, const std::string& guest,
-                             const std::string& live) {
+Result<> mend_if_outdated(const Libvirtd& libvirtd, const std::string& guest,
+                          const std::string& live) {
   const GuestStatus defined = libvirtd.definition(guest);
   const GuestStatus running = read_definition(live, libvirtd.pools());
   const fs::path note = note_of(libvirtd, guest);
   std::error_code missing;
   const bool is_outdated =
       is_as_noted(libvirtd, guest, defined) || !check_no_base(defined, running);
-  if (!is_outdated || check_same_images(defined, running)) {
+  if (!is_outdated || !has_moved_on(defined, running)) {
     fs::remove(note, missing);
     return {};
   }
   if (Result<> noted = write_note(libvirtd, guest); !noted) return noted;
-  const FileDescriptor file(memfd_create("definition", MFD_CLOEXEC));
-  if (!write_all(file, live)) return failure("cannot pass it on: {}", std::strerror(errno));
-  const Result<std::string> done =
-      output_of({system_root() / "usr/bin/virsh", "--connect", "qemu:///system", "define", "--file",
-                 fmt::format("/proc/{}/fd/{}", getpid(), file.get())});
-  if (!done) return failure("{}", done.error());
-  const fs::path kept = fs::path(note).replace_extension(".replaced");
+  const std::string mended = with_images_of(live, contents_of(note));
+  if (Result<> done = define(mended, "qemu:///system"); !done) return done;
+  const fs::path kept = fs::path(note).replace_extension(".old");
   fs::rename(note, kept, missing);
-  report(guest, "had an outdated definition here, and now has the one that it runs with",
+  report(guest, "had an outdated definition here, which now has the images that it runs on",
          "the old one is in " + in_quotes(kept.native()));
   return {};
+}
+
+// It has the guest's passwords, so it goes into no file that has a name.
+Result<> define(const std::string& definition, const std::string& uri) {
+  const FileDescriptor file(memfd_create("definition", MFD_CLOEXEC));
+  if (!write_all(file, definition)) return failure("cannot pass it on: {}", std::strerror(errno));
+  return output_of({system_root() / "usr/bin/virsh", "--connect", uri, "define", "--file",
+                    fmt::format("/proc/{}/fd/{}", getpid(), file.get())})
+      .map([](const auto&) {});
 }
 
 }  // namespace tenure::libvirt

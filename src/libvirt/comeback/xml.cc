@@ -80,6 +80,32 @@ std::vector<std::string> transient_overlays_of(const std::string& definition) {
   return paths;
 }
 
+std::string with_images_of(const std::string& live, const std::string& definition) {
+  pugi::xml_document running;
+  pugi::xml_document document;
+  running.load_string(without_transient_overlays(live).c_str());
+  document.load_string(definition.c_str(), pugi::parse_default | pugi::parse_ws_pcdata);
+  const auto target_of = [](const pugi::xpath_node& disk) {
+    return std::string_view(disk.node().child("target").attribute("dev").value());
+  };
+  constexpr const char* kWritten = "domain/devices/disk[source and not(readonly)]";
+  for (const pugi::xpath_node& found : document.select_nodes(kWritten)) {
+    for (const pugi::xpath_node& now : running.select_nodes(kWritten)) {
+      if (target_of(now) != target_of(found)) continue;
+      pugi::xml_node disk = found.node();
+      disk.attribute("type") = now.node().attribute("type").value();
+      disk.child("driver").attribute("type") = now.node().child("driver").attribute("type").value();
+      for (const char* const part : {"source", "backingStore", "auth", "encryption"}) {
+        disk.remove_child(part);
+        if (const pugi::xml_node image = now.node().child(part)) disk.append_copy(image);
+      }
+    }
+  }
+  std::ostringstream text;
+  document.save(text, "", pugi::format_raw | pugi::format_no_declaration);
+  return text.str();
+}
+
 // A copy and an active commit wait for their pivot, which is a call.
 DiskActivity read_disk_activity(const std::filesystem::path& status_file) {
   pugi::xml_document status;

@@ -24,6 +24,9 @@ std::string definition_in(const std::filesystem::path& status_file);
 std::string without_transient_overlays(std::string definition);
 std::vector<std::string> transient_overlays_of(const std::string& definition);
 
+// Gives each disk that `definition` writes the images that its target has in a running guest's.
+std::string with_images_of(const std::string& live, const std::string& definition);
+
 struct DiskActivity {
   std::map<std::string, std::string> aliases;  // Of every disk, by its target.
   bool has_unsettled_job = false;  // A block job may change a disk's images with no further call.

@@ -28,12 +28,13 @@ using PackedItem =
 // Each is of the item at that place. Release 0.4.1 passes over them, and writes none.
 using PackedLabels = std::vector<std::pair<uint16_t, std::string>>;
 using PackedTexts = std::vector<std::tuple<uint16_t, std::string, std::string, std::string>>;
-using PackedHost = std::optional<std::tuple<uint64_t, std::string, bool, bool>>;
+using PackedHost =
+    std::optional<std::tuple<uint64_t, std::string, bool, bool, std::optional<uint64_t>>>;
 using PackedMarks = std::vector<std::tuple<uint16_t, uint8_t, Generation>>;
 using PackedIndex =
     std::tuple<Slot, std::vector<PackedItem>, PackedLabels, PackedTexts, PackedHost, PackedMarks>;
 constexpr size_t kMarkBytes = 15;
-constexpr size_t kHostOverhead = 16;
+constexpr size_t kHostOverhead = 25;
 constexpr size_t kLabelOverhead = 7;
 constexpr size_t kTextsOverhead = 10;
 constexpr size_t kItemOverhead = 28;
@@ -219,7 +220,8 @@ std::string encode_index(const Index& index) {
   }
   PackedHost host;
   if (const auto& facts = index.host)
-    host.emplace(facts->memory_bytes, facts->labels, facts->starts_libvirt, facts->starts_commands);
+    host.emplace(facts->memory_bytes, facts->labels, facts->starts_libvirt, facts->starts_commands,
+                 facts->spare_bytes);
   msgpack::sbuffer bytes;
   msgpack::pack(bytes, PackedIndex(index.inherited_slots, std::move(items), std::move(labels),
                                    std::move(texts), std::move(host), std::move(marks)));
@@ -242,7 +244,11 @@ std::optional<Index> decode_index(std::string_view packed, const Head& head, con
   } catch (const std::exception&) {
     return std::nullopt;
   }
-  if (host) index.host = std::apply([](auto&... facts) { return HostFacts{facts...}; }, *host);
+  if (host) {
+    HostFacts& facts = index.host.emplace();
+    std::tie(facts.memory_bytes, facts.labels, facts.starts_libvirt, facts.starts_commands,
+             facts.spare_bytes) = *host;
+  }
   index.items.reserve(items.size());
   for (size_t place = 0; place < items.size(); ++place) {
     Item& item = index.items.emplace_back(unpack(std::move(items[place])));
