@@ -1190,20 +1190,20 @@ With the cache, `Repair.TwoNewDisksForOnePlaceAreNeverBothUsed` fails as the riv
 
 ## Stories that passed by their seed
 
-The rates are of 0.5.0, on other values of `TENURE_SEED_SHIFT`. Nobody else has read these changes. Those with no row, of parking and of a sweep, were bugs in the product: [A500](bugs/A500.md) and [A501](bugs/A501.md).
+The rates are of 0.5.0, on other values of `TENURE_SEED_SHIFT`. A second reader, who wrote none of them, asked for the old forms that are now expected failures. Each of those tries many seeds. Those with no row, of parking and of a sweep, were bugs in the product: [A500](bugs/A500.md) and [A501](bugs/A501.md).
 
 | Story | Failed | Cause | Now | Kind |
 | --- | --- | --- | --- | --- |
 | `EarlyVerdicts.LetNoOldClaimant…` | 13 of 40 | Hosts that booted together had wasted an epoch of its ID. | It takes an ID behind a gate. | As strict |
 | `OutDisk.IsNeededForNoAudit` | 5 of 30 | It restarted a disk before the verdict on such an epoch. | It waits a minute first. | As strict |
 | `Votes.TheCordonsAreCarriedAtOnce` | 9 of 30 | The vote was rightly refused, as the set-up's write errors were recent. | The disk loses the cordon with no error, and it checks that. | Stricter |
-| `BlindClaimants.HoldUpNoGrantIf…` | 9 of 30 | It counted from the cut, but one more pulse reaches a disk: [R920](bugs/R920.md). | It counts from that pulse. | R920 has the rest as an expected failure |
-| `ImageDisks.AreInTheClaimOfAHolder…` | 11 of 30 | Its limit lacked the slack of a verdict on a bare majority, which its neighbours have. | 3 s more | **Eased** by that slack |
+| `BlindClaimants.HoldUpNoGrantIf…` | 9 of 30 | It counted from the cut, but one more pulse reaches a disk: [R920](bugs/R920.md). | It counts from that pulse. | The old form is an expected failure |
+| `ImageDisks.AreInTheClaimOfAHolder…` | 11 of 30 | Its limit lacked the slack of a verdict on a bare majority, which its neighbours have. | 3 s more | The old form is an expected failure of [A513](bugs/A513.md) |
 | Two of `SecondPaths` | 16 of 40 | A claim that ripens waits for its host's next pulse. They took up to 74.2 s, and F1 allows 76. | 75 s, not 74 | **Eased** by that price, of [F900](bugs/F900.md)'s fix |
-| `SpentRings.ShutNoClientOutForGood…` | 3 of 30 | [A502](bugs/A502.md) | 20 breaks, not 40, and with the cache too | The rest is an expected failure |
+| `SpentRings.ShutNoClientOutForGood…` | 3 of 30 | [A502](bugs/A502.md) | 20 breaks, not 40, and with the cache too | The old form is an expected failure |
 | `Leaving.EndsOnDisksThatAlways…` | 2 of 30 | [A506](bugs/A506.md) | Writes take up to 9 s, not 12 | The old form is an expected failure |
-| `LateReturns.FindRoomOnAnArrayThatIsOwedPages` | 2 of 16 | [A509](bugs/A509.md) | At most 5 resets on 8 seeds | The old form is an expected failure |
-| `LoneSurvivors.LetAFewHostsWithACache…` | 10 of 24 | A join takes 2.6 to 5.7 s, and once 7, by when the survivor's next pulse is due. | It reboots 0.75 s after one. | **Eased:** one phase of the pulse |
+| `LateReturns.FindRoomOnAnArrayThatIsOwedPages` | 2 of 16 | [A509](bugs/A509.md) | At most 10 resets on 24 seeds, where 6 are usual | The old form is an expected failure |
+| `LoneSurvivors.LetAFewHostsWithACache…` | 10 of 24 | A join takes 2.6 to 5.7 s, and once 7, by when the survivor's next pulse is due. | It reboots 0.75 s after one. | The old form is an expected failure of [A512](bugs/A512.md) |
 | `UnmappedHolder.IsFollowedOnTimeByAWaiter…`, with the cache | 1 of 8 | It asked for the holder before the claim was marked as held. | It waits 10 ms. | As strict |
 | `Repair.TwoNewDisksForOnePlace…` | 3 of 40, and with the cache | Its rival rightly waited for a check-in of the holder, with which it shared no disk. Its first repair also never got as far as the marks, so its mutation survived. | They share a disk until the grant, and only the repair's marks fail. It catches its mutation, and runs with the cache. | Stricter |
 | `test_one_map_lets_a_lease_move…`, on real processes | | It slept for 7 s, which a late pulse could undo. | It waits until the pulses show 6 s with no gap. | As eased as it was |
@@ -1221,5 +1221,5 @@ The rates are of 0.5.0, on other values of `TENURE_SEED_SHIFT`. Nobody else has 
 
 | Test | Now | Kind |
 | --- | --- | --- |
-| `test_two_rows_that_miss_their_failover…`, for `two-slow/100` | It ran one seed, which [A507](bugs/A507.md)'s fix redrew to 64.9 s, against 56. That is [O5](bugs/O5.md), and no regression: of 16 seeds, 0.5.0 misses on 3, by up to 65.8 s, and this code on 2, by up to 66.0. It now runs five. Three must meet both targets. None may fail over more than O5's 15 s late, have a p99 of 3 s afterwards, or reset a host: see lead [A511](leads/A511.md). | **Eased** for one seed, and four more are run. `tests/slow` expects the strict form to fail. |
+| `test_two_rows_that_miss_their_failover…`, for `two-slow/100` | It ran one seed, which [A507](bugs/A507.md)'s fix redrew to 64.9 s, against 56. That is [O5](bugs/O5.md), and no regression: of 16 seeds, 0.5.0 misses on 3, by up to 65.8 s, and this code on 2, by up to 66.0. It now runs five. Three must meet both targets. None may fail over more than O5's 15 s late, have a p99 of 3 s afterwards, or reset a host: see lead [A511](leads/A511.md). | **Eased** for one seed, and four more are run. The old form, on many seeds, is an expected failure of O5. |
 | `ZeroedReceipt.ListsNoStoppedGuest…`, the open bug [R440](bugs/R440.md) | It zeroes the receipt 10 s later, as A507's fix mended it within 3 s. | The bug shows as before. |

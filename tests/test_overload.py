@@ -50,6 +50,12 @@ def test_two_rows_that_miss_their_failover_meet_the_rest_on_a_smaller_fleet(bin_
     assert re.search("; 0 resets; (met|MISSED failover)$", figures), figures
 
 
+@open_bug("O5: a takeover that meets a bout of errors loses up to 15 s")
+def test_two_slow_arrays_delay_no_failover_whatever_the_draw(bin_dir):
+    for seed in range(1, 60):
+        assert_met(bench_row(bin_dir, "two-slow/100", "random", "--seed", str(seed)))
+
+
 def test_leases_move_while_one_array_stays_away_and_another_keeps_failing(bin_dir, tmp_path):
     """S401. The row's own trouble ends 82 s after the death, which may end its failover."""
     lines = subprocess.check_output(

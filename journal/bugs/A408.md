@@ -21,4 +21,4 @@ While its claim ripens, a presenter waits for a new pulse of the giver's, and fo
 
 A presenter on a bare majority reads its giver's ring four times a second. It waits for two of its pulses, which with the default timers fit in the time to ripen. If the giver hangs, it waits for that to end.
 
-`Handover.AnOfferIsNotTakenAgainIfOnlyAPulseNamesTheRecordThatTookIt` needs a grant while the giver is cut off, so it now runs with this wait turned off. Nothing else in it has changed.
+`Handover.AnOfferIsNotTakenAgainIfOnlyAPulseNamesTheRecordThatTookIt` needs a grant while the giver is cut off, so it now runs both with this wait and without it. Nothing else in it has changed.

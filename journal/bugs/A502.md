@@ -2,7 +2,7 @@
 
 - **Status:** open
 - **Rank:** 4
-- **Test:** `AimedBreaks.ResetNoHost` in `tools/sim/open_bugs/aimed_breaks_test.cc`
+- **Test:** `AimedBreaks.ResetNoHost` in `tools/sim/open_bugs/aimed_breaks_test.cc`; `UnluckyDraws.ResetNoHostInAMinuteOfBreaks` in `tools/sim/open_bugs/unlucky_draws_test.cc`
 - **Found by:** an audit of 0.5.0, which ran the stories on other seeds
 - **Known issue:** If connections to most disks break again and again, none lasts for a drain check, and six breaks strike a pulse, the host is reset. Mend the paths.
 

@@ -2,7 +2,7 @@
 
 - **Status:** open
 - **Rank:** 4
-- **Test:** `MinorityPulses.DelayNoFailover` in `tools/sim/open_bugs/minority_pulses_test.cc`
+- **Test:** `MinorityPulses.DelayNoFailover` in `tools/sim/open_bugs/minority_pulses_test.cc`; `UnluckyDraws.MoveTheLeaseOfAHostWithOneDiskOnTime` in `tools/sim/open_bugs/unlucky_draws_test.cc`
 - **Found by:** CI
 - **Known issue:** With `--allow-no-wwid`, the leases of a host that is cut off from only most disks move one renewal interval late.
 

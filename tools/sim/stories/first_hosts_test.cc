@@ -1,6 +1,7 @@
 // S1 and Q1. A host claims no ID until it can tell its disks from old copies.
 
 #include "sim/stories/restored_together.h"
+#include "sim/stories/unlucky_draws.h"
 
 namespace tenure::sim {
 namespace {
@@ -138,22 +139,14 @@ TEST(LoneSurvivors, AreSoonHeardByALargeFleetWithACache) {
 
 // T805.
 TEST(LoneSurvivors, LetAFewHostsWithACacheJoinInFiveSeconds) {
+  // At other moments, A512 can make a newcomer wait for one more pulse.
+  const auto just_before_a_pulse = [](Story& cluster) {
+    cluster.wait_for_renewal(0);
+    cluster.wait(750ms);
+  };
   for (const HostNumber hosts : {2, 12, 20}) {
-    for (uint64_t seed = 1; seed <= 3; ++seed) {
-      World world({.seed = seed, .hosts = 1000});
-      Story cluster(world);
-      for (HostNumber host = 0; host < hosts; ++host) world.start(host);
-      cluster.wait(45s);
-      // A newcomer waits for the survivor's pulses, so its time depends on when the next is due.
-      cluster.wait_for_renewal(0);
-      cluster.wait(750ms);
-      for (HostNumber host = 1; host < hosts; ++host) {
-        cluster.kill_host(host);
-        world.start(host);
-      }
-      cluster.wait(5s);
-      EXPECT_EQ(world.members().size(), hosts) << seed;
-    }
+    for (uint64_t seed = 1; seed <= 3; ++seed)
+      expect_to_join_beside_a_survivor(hosts, seed, just_before_a_pulse);
   }
 }
 

@@ -85,10 +85,7 @@ TEST(Handover, ALostDiskBarsNoIdIfTheOthersSayWhatItsLastHolderTook) {
 }
 
 // The offer is taken on A and B, and B forgets. Nothing on B or C tells of it but a pulse.
-TEST(Handover, AnOfferIsNotTakenAgainIfOnlyAPulseNamesTheRecordThatTookIt) {
-  Stage stage;
-  // The giver would otherwise renew on B before the grant, and so catch the loss.
-  stage.world.context().defences_off.insert("a-presenter-hears-its-giver");
+void present_again_after_b_forgets(Stage& stage, bool catches_the_loss) {
   const std::string lease = image_on(kC);
   stage.kill_host(kWitness);
   stage.wait(2min);
@@ -110,9 +107,19 @@ TEST(Handover, AnOfferIsNotTakenAgainIfOnlyAPulseNamesTheRecordThatTookIt) {
   stage.kill_host(kReceiver);
   stage.wait(3min);
   stage.world.start(kWitness, {.host_id = spare});
-  ASSERT_TRUE(stage.joins(kWitness));
+  // Once B is known to be stale, a host that lacks A may have no majority to join on.
+  ASSERT_TRUE(stage.joins(kWitness) || catches_the_loss);
 
   EXPECT_THAT(stage.await(stage.ask(kWitness, present)), testing::Not(granted()));
+}
+
+TEST(Handover, AnOfferIsNotTakenAgainIfOnlyAPulseNamesTheRecordThatTookIt) {
+  for (const bool hears_its_giver : {true, false}) {
+    Stage stage;
+    // With that wait, the giver renews on B before the grant, and so catches the loss.
+    if (!hears_its_giver) stage.world.context().defences_off.insert("a-presenter-hears-its-giver");
+    present_again_after_b_forgets(stage, hears_its_giver);
+  }
 }
 
 }  // namespace

@@ -2,6 +2,7 @@
 // out nobody who could be granted, and status says what a lease waits for.
 
 #include "sim/stories/stage.h"
+#include "sim/stories/unlucky_draws.h"
 
 namespace tenure::sim {
 namespace {
@@ -57,15 +58,8 @@ TEST_F(ImageDisks, ATakerThatNamesNoneWaitsOnlyForThoseOfTheLastHolder) {
 }
 
 TEST_F(ImageDisks, AreInTheClaimOfAHolderThatDiesBeforeItCanMarkItHeld) {
-  stage.stall({kC}, 3min);
   wakes = stage.now() + 3min;
-  const Story::Call& near = stage.ask(kHolder, named(on_a));
-  const Story::Call& far = stage.ask(kHolder, named(on_c));
-  ASSERT_TRUE(stage.world.run_until([&] { return near.granted() && far.granted(); }, 5s, 10us));
-  stage.hide(kHolder, {kA, kB});
-  stage.wait(1s);
-  ASSERT_EQ(look(on_c).state, State::kClaimed);
-  stage.kill_host(kHolder);
+  die_with_unmarked_claims(stage);
 
   EXPECT_THAT(get(kRival, unnamed(on_a, kFailover + 2 * kVerdictSlack - 1s)), granted());
   EXPECT_THAT(get(kRival, unnamed(on_c, 5min)), granted());

@@ -14,8 +14,9 @@ TEST(LateReturns, FindRoomOnACrowdedArray) { EXPECT_EQ(resets_on_a_crowded_array
 // S200 reset the host on every seed. A509 still does on one in four.
 TEST(LateReturns, FindRoomOnAnArrayThatIsOwedPages) {
   size_t resets = 0;
-  for (uint64_t seed = 1; seed <= 8; ++seed) resets += resets_on_a_crowded_array(kTinyGroups, seed);
-  EXPECT_LE(resets, 5);
+  for (uint64_t seed = 1; seed <= 24; ++seed)
+    resets += resets_on_a_crowded_array(kTinyGroups, seed);
+  EXPECT_LE(resets, 10);
 }
 
 // R342

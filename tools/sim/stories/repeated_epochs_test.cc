@@ -2,6 +2,7 @@
 
 #include "sim/stories/repeated_epochs.h"
 #include "sim/stories/rings.h"
+#include "sim/stories/unlucky_draws.h"
 
 namespace tenure::sim {
 namespace {
@@ -182,17 +183,7 @@ TEST(BlindClaimants, LeaveTheirLeasesOnTime) {
 
 TEST(BlindClaimants, HoldUpNoGrantIfTheirLastRecordIsOnOneDisk) {
   Stage cluster;
-  cluster.kill_disk(kC);
-  for (const HostNumber host : {kHolder, kRival, kWitness}) cluster.reboot(host);
-  {
-    const NoRipening no_ripening(cluster.world);
-    ASSERT_THAT(cluster.acquire(kHolder, image_on(kA), 5min), granted());
-  }
-  ASSERT_TRUE(cluster.start_all());
-  cluster.start_disk(kC);
-  cluster.wait(3min);
-  cluster.hide(kHolder, {kB, kC});
-  cluster.ask(kHolder, "other");
+  leave_a_blind_holder_one_disk(cluster);
   // The fence time runs from its next pulse, which A still takes.
   sends_a_pulse(cluster, kDefaultTimers.renew);
   EXPECT_THAT(cluster.acquire(kRival, image_on(kA), kFailover), granted());

@@ -1,6 +1,7 @@
 // H60. Each crash of a daemon can cost a slot of its ring, and a slow disk is slow to give it back.
 
 #include "sim/stories/rings.h"
+#include "sim/stories/unlucky_draws.h"
 
 namespace tenure::sim {
 namespace {
@@ -39,26 +40,9 @@ TEST(SpentRings, OutlastAClientThatCrashesEveryDaemonInMidPulse) {
   }
 }
 
+// More breaks can spend the other slots, and reset the host: see A502.
 TEST(SpentRings, ShutNoClientOutForGoodIfTheDisksNeverDrain) {
-  Stage cluster;
-  cluster.wait(1min);
-  cluster.slow({kA, kB, kC}, {.latency = 30ms}, kForGood);
-  const auto is_regaining = [&] {
-    return cluster.world.boot(kHolder)->daemon().node().vitals().regains_slots;
-  };
-  while (!is_regaining()) {
-    ASSERT_TRUE(sends_a_pulse(cluster, 1min));
-    cluster.kill_daemon(kHolder, 500ms);
-    cluster.wait(510ms);
-  }
-  // Breaks that strike pulses can spend the other slots, but not before an expiry: see A502.
-  for (int blip = 0; blip < 20; ++blip) {
-    cluster.blip({kHolder}, {kA, kB, kC});
-    for (int look = 0; look < 15; ++look, cluster.wait(100ms)) {
-      ASSERT_TRUE(cluster.up(kHolder));
-      ASSERT_FALSE(blip > 12 && is_regaining());
-    }
-  }
+  expect_to_serve_through_breaks(20, 1);
 }
 
 TEST(SpentRings, ShutNoClientOutForALongDrain) {
