@@ -141,19 +141,22 @@ def test_a_replacement_is_refused_the_address_of_another_place(cluster, hosts):
 
 
 def test_a_daemon_starts_though_its_note_has_one_address_twice(cluster):
-    """As a replacement by release 0.5.0 could leave it, or one through another path."""
+    """Disk 2 has moved to the LUN that disk 1 left, and this host cannot reach the new disk 1."""
     cluster.format()
     alpha = with_state(cluster, "alpha")
     boot(alpha)
-    new = cluster.add_disk("new")
-    assert command(alpha, "replace", "2", new)[0] == 0
-    shut_down(alpha)
-    note = alpha.folder / "state" / "disks"
-    lines = note.read_text().splitlines()
-    lines[3] = new
-    note.write_text("".join(line + "\n" for line in lines))
-    boot(alpha)
-    assert [disk["state"] for disk in alpha.status()["disks"]] == ["ok", "foreign", "ok"]
+    first = cluster.add_disk("first")
+    assert command(alpha, "replace", "1", first)[0] == 0
+    cluster.swap_disk(1)
+    assert command(alpha, "replace", "2", cluster.disks[1])[0] == 0
+    cluster.servers[first].kill()
+    sleeper = with_state(cluster, "sleeper")
+    for _ in range(2):
+        boot(sleeper)
+        assert addresses(sleeper)[1:] == [cluster.disks[1]] * 2
+        kill_daemon(sleeper)
+        resume(sleeper)
+        shut_down(sleeper)
 
 
 def test_a_replacement_that_has_retired_the_old_disk_does_not_say_refused(cluster, hosts):

@@ -15,6 +15,6 @@ The new disk's header got the whole step, which said that it was out, and was re
 
 ## Fix
 
-A header is refreshed whole, at any later step. That alone would leave a power loss before the refresh, so a host that boots also goes only by a header's places as it looks for its cluster. It then polls the marks on any one disk, as it always did. That mends clusters that 0.5.0 has left so.
+A header that has a vote is refreshed whole, at any later step. That alone would leave a power loss before the refresh, so a host that boots also goes only by a header's places as it looks for its cluster. It then polls the marks on any one disk, as it always did. That mends clusters that 0.5.0 has left so.
 
-It costs a write of each header after a vote.
+It costs one more write of such a header.

@@ -15,4 +15,4 @@ Nothing compared the new address with the other places'.
 
 ## Fix
 
-The command refuses another place's address or WWID. Another host may still have that address for the blank place, so a daemon also takes a note that has one twice. The place whose header is wrong shows as `foreign`.
+The command refuses another place's address or WWID. A note can still have an address twice, as when a retired LUN is used for another place. So a daemon resumes with such a note, and boots with it if the disks say that the other place has moved.

@@ -46,13 +46,14 @@ Task<Chore<>> Replacer::replace(size_t place, std::string address, bool vacated,
 Task<Chore<>> Replacer::vote_back_in(size_t place, Wanted wanted) {
   const auto look = [&]() -> Task<std::optional<Plan>> {
     co_await roster_.read({disks_.layout().marks()}, From::kMajority);
-    co_return co_await read_plan();
+    const std::optional<Plan> plan = co_await read_plan();
+    if (!plan || plan->place != place || co_await has_retired(*plan)) co_return std::nullopt;
+    co_return plan;
   };
   const auto found = co_await with_deadline(scheduler_, scheduler_.now() + kPatience, look());
   if (!found) co_return setback(Setback::kUnavailable, "no majority of the disks answers");
   const std::optional<Plan>& plan = *found;
-  if (!plan || plan->place != place || has_retired(*plan) ||
-      !scheduler_.defends("an-operator-ends-a-plan"))
+  if (!plan || !scheduler_.defends("an-operator-ends-a-plan"))
     co_return co_await parts_.votes.add(place, std::move(wanted));
   scheduler_.reached("replace: an operator ended the plan");
   co_await post({});
@@ -62,7 +63,10 @@ Task<Chore<>> Replacer::vote_back_in(size_t place, Wanted wanted) {
 Task<Chore<>> Replacer::call_off(Plan plan, Wanted wanted) {
   const size_t place = plan.place;
   co_await roster_.read({disks_.layout().marks()}, From::kMajority);
-  if (has_retired(plan)) {
+  if (co_await has_retired(plan)) {
+    // Its host may have died since, and the new disk must still get its vote.
+    if (is_under_way(plan) && scheduler_.defends("a-plan-that-went-too-far-stands"))
+      co_await post(plan);
     co_return setback(Setback::kUnavailable,
                       fmt::format("it is too late: the old disk is retired, and disk {} is now {}",
                                   place, plan.address));
@@ -90,11 +94,11 @@ Task<std::optional<AddressBook::Plan>> Replacer::read_plan() {
   co_return is_under_way(plan) ? std::optional(plan) : std::nullopt;
 }
 
-std::string Replacer::describe(const Plan& plan) const {
-  if (has_retired(plan))
-    return fmt::format("replaced with {}, which has yet to vote", plan.address);
-  return fmt::format("to be replaced with {}. To end that, run: tenure disk add {}", plan.address,
-                     plan.place);
+Task<std::string> Replacer::describe(Plan plan) {
+  if (co_await has_retired(plan))
+    co_return fmt::format("replaced with {}, which has yet to vote", plan.address);
+  co_return fmt::format("to be replaced with {}. To end that, run: tenure disk add {}",
+                        plan.address, plan.place);
 }
 
 void Replacer::stop() {
@@ -111,9 +115,12 @@ bool Replacer::is_under_way(const Plan& plan) const {
          (step.kept_out[plan.place] || (step.term == plan.term && step.count == 1));
 }
 
-// A disk that was declared gone has the next number.
-bool Replacer::has_retired(const Plan& plan) const {
-  return marks().copies[plan.place] > (plan.old_copy | 1);
+// A disk that was declared gone has the next number. A repair of the old disk gives a later one
+// too, but publishes no address.
+Task<bool> Replacer::has_retired(Plan plan) {
+  if (marks().copies[plan.place] <= (plan.old_copy | 1)) co_return false;
+  co_return (co_await read_addresses(disks_)).disks[plan.place].address == plan.address ||
+      !scheduler_.defends("a-repair-is-no-retirement");
 }
 
 Task<> Replacer::keep_watch() {
@@ -142,8 +149,8 @@ Task<> Replacer::keep_watch() {
     // A host that cannot reach the new disk leaves the work to one that can, for a while.
     if (fresh && !is_missed) {
       done = co_await alone(0s, finish(**fresh, plan.address));
-    } else if (scheduler_.now() > missed_since + kPatienceWithANewDisk && !has_retired(plan) &&
-               scheduler_.defends("a-stranded-plan-is-taken-back")) {
+    } else if (scheduler_.now() > missed_since + kPatienceWithANewDisk &&
+               !co_await has_retired(plan) && scheduler_.defends("a-stranded-plan-is-taken-back")) {
       done = co_await alone(0s, abandon(plan));
     }
     if (!done && done.error().kind != Setback::kBusy)
@@ -315,7 +322,7 @@ Task<Chore<>> Replacer::vote_out(Plan plan, Wanted wanted) {
 // It says "refused" only if the disks are as they were.
 Task<Chore<>> Replacer::give_up(Plan plan, Setback why) {
   const size_t place = plan.place;
-  if (has_retired(plan)) co_return after_the_retirement(why);
+  if (co_await has_retired(plan)) co_return after_the_retirement(why);
   const bool is_planned = (co_await read_plan()).has_value();
   if (is_planned && why.kind == Setback::kBusy)
     co_return setback(why.kind, why.reason + ". The hosts will try again");
@@ -339,7 +346,9 @@ Task<Chore<>> Replacer::vote_in(Plan plan) {
   const Time end = scheduler_.now() + disks_.time_to_settle() + kPatience;
   const auto has_caught_up = [&] {
     const bool is_new = disks_[place].label().copy >= marks().copies[place];
-    return (is_new && disks_.trusted()[place]) || scheduler_.now() >= end;
+    // A disk that is out is compared only as it is voted in.
+    return (is_new && disks_.taking_writes()[place] && !disks_[place].stale()) ||
+           scheduler_.now() >= end;
   };
   do {
     co_await hear_every_host(disks_, roster_, Lane::kHint);

@@ -35,7 +35,7 @@ class Replacer {
 
   // For status: the plan that is under way, if any. It reads nothing unless there may be one.
   Task<std::optional<AddressBook::Plan>> read_plan();
-  std::string describe(const AddressBook::Plan& plan) const;
+  Task<std::string> describe(AddressBook::Plan plan);
   std::string progress(size_t place) const { return place == place_ ? progress_ : ""; }
   bool leads() const { return leads_; }
   // For a host that leaves or has expired.
@@ -46,7 +46,7 @@ class Replacer {
 
   const Marks& marks() const { return roster_.board().marks(); }
   bool is_under_way(const Plan& plan) const;
-  bool has_retired(const Plan& plan) const;
+  Task<bool> has_retired(Plan plan);
   Task<> keep_watch();
   Task<Chore<>> alone(Duration wait, Task<Chore<>> work);
   void let_go();

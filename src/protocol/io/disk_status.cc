@@ -41,6 +41,9 @@ static DiskStatus health_of(const Disks& disks, size_t place) {
   if (const auto why = disks.identified() ? misfit(disks, place, disks.cluster()) : std::nullopt) {
     return {address, State::kForeign, "it " + *why};
   }
+  // It is compared with the others only as it is voted in, so there is nothing to wait for.
+  if (link.session() != 0 && !disks.in_use()[place] && disks.step().out[place])
+    return {address, State::kOk, ""};
   return {address, State::kUnverified, "newly connected, and not yet compared with the others"};
 }
 

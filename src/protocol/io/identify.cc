@@ -62,15 +62,14 @@ std::optional<Cluster> likeliest_cluster(const Disks& disks) {
 }
 
 // A minority of blank, damaged, shrunk or outdated disks is no mistake: they may await a repair.
-Result<> check_labels(const Disks& disks) {
+Result<> check_labels(const Disks& disks, const HasMoved& has_moved) {
   const Cluster cluster = likeliest_cluster(disks).value_or(Cluster{});
   const DiskSet unlabelled = disks.blank() | disks.where([&](size_t d) {
     const Label& label = disks[d].label();
-    // A new disk may have been given the address of one that had come back blank.
-    const bool has_moved_here = label.copy > 0 && label.place != d && label.place < disks.size() &&
-                                disks[label.place].label() == label;
+    // The LUN that this place has left may have been given to another.
+    const bool is_reused = has_moved(d) && label.cluster == cluster && label.place != d;
     return label.kind == Label::Kind::kOtherData || label.is_old() || label.predates(cluster) ||
-           disks[d].is_a_copy() || has_moved_here ||
+           disks[d].is_a_copy() || is_reused ||
            (label.cluster == cluster && label.place == d && !is_miscounted(disks, cluster) &&
             disks[d].disk().size() < cluster.layout.sectors());
   });
@@ -80,24 +79,6 @@ Result<> check_labels(const Disks& disks) {
     if (const auto why = misfit(disks, place, cluster)) {
       return failure("disk {} ({}) {}", place, link.disk().address(), *why);
     }
-  }
-  return {};
-}
-
-// Hosts that run close such disks at once. While none ran, one with the old list may have joined.
-Result<> check_no_smaller_cluster(const Disks& disks, const Cluster& cluster) {
-  const DiskSet seats = newest_step(disks, cluster).seats(cluster.disks);
-  const DiskSet old = disks.where([&](size_t d) {
-    const Label& label = disks[d].label();
-    return seats[d] && label.predates(cluster) && label.state == Label::State::kOpen &&
-           (seats & ~label.seats()).any();
-  });
-  for (const size_t place : places_in(old)) {
-    if (!is_majority_of(disks[place].label().seats(), old)) continue;
-    return failure(
-        "disk {} ({}) is from before disks were added, so a host with the old list may be using "
-        "it: stop every host, and run `tenure maintain` with every disk",
-        place, disks[place].disk().address());
   }
   return {};
 }
@@ -119,7 +100,8 @@ Result<> check_against_memory(const Label& label, const Cluster& newest, Generat
       "host, run `tenure maintain --forget-lost`, and start the guests yourself");
 }
 
-Task<Result<>> identify(Disks& disks, ClusterMemory newest_seen, LastRenewal last_renewal) {
+Task<Result<>> identify(Disks& disks, ClusterMemory newest_seen, LastRenewal last_renewal,
+                        HasMoved has_moved) {
   Scheduler& scheduler = disks.scheduler();
   Signal& changed = disks.changed();
   const auto read = [&] {
@@ -148,7 +130,7 @@ Task<Result<>> identify(Disks& disks, ClusterMemory newest_seen, LastRenewal las
       const Label& label = disks[place].label();
       if (label.cluster.disks > disks.size()) newest_seen(label.cluster);
     }
-    if (auto checked = check_labels(disks); !checked) co_return checked;
+    if (auto checked = check_labels(disks, has_moved); !checked) co_return checked;
     if (const auto cluster = majority_cluster(disks)) {
       const Cluster newest = newest_seen(*cluster);
       for (const size_t place : places_in(disks.all())) {
@@ -157,13 +139,32 @@ Task<Result<>> identify(Disks& disks, ClusterMemory newest_seen, LastRenewal las
         if (auto known = check_against_memory(label, newest, last_renewal(*cluster)); !known)
           co_return known;
       }
-      if (auto alone = check_no_smaller_cluster(disks, *cluster); !alone) co_return alone;
       disks.expect(*cluster, newest_step(disks, *cluster));
       co_return {};
     }
     // Of an even number of voters, half may be the cluster's and half not.
     if (unread().none()) co_await changed.wait();
   }
+}
+
+// Hosts that run close such disks at once. While none ran, one with the old list may have joined.
+Result<> check_no_smaller_cluster(const Disks& disks) {
+  const Cluster& cluster = disks.cluster();
+  const DiskSet seats = disks.step().seats(cluster.disks);
+  const DiskSet old = disks.where([&](size_t d) {
+    const Label& label = disks[d].label();
+    return seats[d] && label.predates(cluster) && label.state == Label::State::kOpen &&
+           (seats & ~label.seats()).any();
+  });
+  for (const size_t place : places_in(old)) {
+    if (!is_majority_of(disks[place].label().seats(), old)) continue;
+    return failure(
+        "disk {0} ({1}) is from before disks were added, so a host with the old list may be using "
+        "it: stop any such host. Then run `tenure disk repair {0}` on a host that runs, or if none "
+        "does, run `tenure maintain` with every disk",
+        place, disks[place].disk().address());
+  }
+  return {};
 }
 
 bool awaits_maintenance(const Disks& disks) {

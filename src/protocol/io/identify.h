@@ -14,11 +14,17 @@ namespace tenure {
 inline constexpr std::string_view kClosedForMaintenance =
     "the cluster is closed for maintenance. If `tenure maintain` is not running, run it again";
 
+// Whether that place is known to be at another address than this host has for it.
+using HasMoved = std::function<bool(size_t place)>;
+
 // Learns the cluster from a majority of labels, and has the disks expect it. It fails if they are
 // listed wrongly or are older than this machine remembers, and waits while the cluster is closed
 // for maintenance.
-Task<Result<>> identify(Disks& disks, ClusterMemory newest_seen = std::identity(),
-                        LastRenewal last_renewal = never_renewed);
+Task<Result<>> identify(
+    Disks& disks, ClusterMemory newest_seen = std::identity(),
+    LastRenewal last_renewal = never_renewed, HasMoved has_moved = [](size_t) { return false; });
+// For a host that is about to join: fails if a cluster of an older list may be running.
+Result<> check_no_smaller_cluster(const Disks& disks);
 // Fails if what this machine has noted shows the disk to be from a backup.
 Result<> check_against_memory(const Label& label, const Cluster& newest, Generation renewed);
 bool awaits_maintenance(const Disks& disks);

@@ -437,7 +437,10 @@ void Link::mend_header(const Extent& headers) {
 
 Label Link::with_the_present_disks() const {
   Label told = label_;
-  const bool is_outdated = step_.places.any() && (session_ != 0 || !step_.is_seated_as(told.step));
+  // A host of release 0.5.0 goes by a header's vote as it boots. So one is replaced once it is out
+  // of date, but none is put in a header that has the right places.
+  const bool has_a_vote = session_ != 0 && told.step.not_voting().any();
+  const bool is_outdated = step_.places.any() && (has_a_vote || !step_.is_seated_as(told.step));
   if (is_outdated && step_.follows(label_.step) && scheduler_.defends("headers-tell-of-the-places"))
     told.step = step_;
   // With the present count in its label, no maintenance with the old list can open it either.

@@ -54,7 +54,10 @@ TEST(AfterAChange, AFirstDiskThatWasRestoredWhileNoHostRanKeepsOutTheNewList) {
   Runtime& tool = cluster.world.start_tool(kLeader);
   tenure::Disks disks(tool.scheduler(), tool.disks());
   std::optional<Result<>> known;
-  const auto look = [&]() -> Task<> { known = co_await identify(disks); };
+  const auto look = [&]() -> Task<> {
+    EXPECT_TRUE(co_await identify(disks)) << "a reload, which would close the disk, is refused";
+    known = check_no_smaller_cluster(disks);
+  };
   Tasks looking;
   tool.process().run([&] { looking.spawn(look()); });
   ASSERT_TRUE(cluster.world.run_until([&] { return known.has_value(); }, 1min));
@@ -82,6 +85,26 @@ TEST(AfterAChange, ADiskThatWasVotedBackInCountsForAHostThatBoots) {
   EXPECT_TRUE(cluster.start_all(3min));
   cluster.wait(5s);
   EXPECT_TRUE(cluster.label_of(kB).step.out.none());
+}
+
+// A207. Hosts of release 0.5.0 would go by it, and never take it out again.
+TEST(AfterAChange, NoVoteIsPutInAHeader) {
+  ResizeStage cluster;
+  ASSERT_EQ(cluster.change(), "");
+  ASSERT_TRUE(cluster.remove_disk(kLeader, kB, true));
+  cluster.kill_daemon(kRival, 100ms);
+  cluster.wait(10s);
+  for (const DiskNumber disk : cluster.world.all_disks())
+    EXPECT_TRUE(cluster.label_of(disk).step.not_voting().none()) << disk;
+}
+
+// A211.
+TEST(KeptOutDisk, ShowsAsOkOnceItAnswersAgain) {
+  ResizeStage cluster(sim::Setup{.hosts = 4});
+  ASSERT_TRUE(cluster.remove_disk(kLeader, kC, true));
+  cluster.crash_disk(kC, 1ms, 3s);
+  cluster.wait(1min);
+  EXPECT_EQ(cluster.state_of(kC, kRival), DiskState::kOk);
 }
 
 void expect_five_disks_with_the_guest(ResizeStage& cluster) {

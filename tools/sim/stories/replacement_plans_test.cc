@@ -117,6 +117,36 @@ TEST(Plan, DoesNotGoByAnOldWordThatTheArrayIsVacated) {
   EXPECT_EQ(cluster.step_of(kRival).vote(kA), Vote::kVoting);
 }
 
+// A206.
+TEST(Plan, IsNotTakenToBeDoneOnceTheOldDiskIsRepaired) {
+  Replacing cluster;
+  strand_a_plan(cluster, [&] { return cluster.step_of(kLeader).out[kA]; });
+  cluster.crash_disk(kA, 1ms, 1ms);
+  cluster.old(kA) = cluster.world.blank_disk();
+  cluster.wait(5s);
+  ASSERT_TRUE(cluster.repair(kRival, kA, true));
+  EXPECT_THAT(cluster.view(kWitness).disks[kA].progress, HasSubstr("to be replaced"));
+}
+
+// A208.
+TEST(Plan, IsFinishedThoughAnOperatorTriedTooLateToEndIt) {
+  Replacing cluster;
+  cluster.begin(kA, cluster.plug_in(kA));
+  await_the_format(cluster, kA);
+  // The command reads the plan now, and strikes it out only once the old disk is retired.
+  cluster.hold_up(kRival, AddressBook::kPlan);
+  std::optional<Result<>> added;
+  cluster.clients(kRival).add_disk(kA, [&](Result<> done) { added = std::move(done); });
+  const auto has_moved = [&] { return cluster.view(kWitness).disks[kA].address == "disk-0/1"; };
+  for (int looks = 0; looks < 100 && !has_moved(); ++looks) cluster.wait(100ms);
+  cluster.kill_host(kLeader);
+  cluster.let_go(kRival);
+  ASSERT_TRUE(cluster.world.run_until([&] { return added.has_value(); }, 5min));
+  ASSERT_FALSE(*added);
+  EXPECT_THAT(added->error(), HasSubstr("too late"));
+  EXPECT_TRUE(cluster.all_come_to_the_newest());
+}
+
 // A202.
 TEST(Plan, IsTakenBackIfItsHostAndTheNewDiskAreLost) {
   Replacing cluster;
