@@ -169,13 +169,20 @@ def test_a_replacement_that_has_retired_the_old_disk_does_not_say_refused(cluste
     assert running.returncode == 69 and "The old disk is retired" in message, message
 
 
+def blank_file(cluster, name):
+    with open(cluster.folder / name, "wb") as file:
+        file.truncate(2 << 30)
+    return str(file.name)
+
+
+def has_wide_sectors(cluster, disk):
+    return "4096" in cluster.tenure("dump", "--json", disk).stdout.split('"sector_bytes"')[1][:8]
+
+
 def test_a_new_disk_gets_the_sector_size_of_the_others(cluster):
-    *cluster.disks, new = [str(cluster.folder / f"wide{number}") for number in range(4)]
-    for path in *cluster.disks, new:
-        with open(path, "wb") as file:
-            file.truncate(2 << 30)
+    *cluster.disks, new = [blank_file(cluster, f"wide{number}") for number in range(4)]
     cluster.format("--sector-size", "4096", "--will-size", "256KiB")
     alpha, = cluster.join("alpha")
     code, events = command(alpha, "replace", "2", new)
     assert code == 0, events
-    assert "4096" in cluster.tenure("dump", "--json", new).stdout.split('"sector_bytes"')[1][:8]
+    assert has_wide_sectors(cluster, new)

@@ -3,7 +3,7 @@
 import json
 
 from small_cluster import eventually
-from test_replace import boot, shut_down, with_state
+from test_replace import blank_file, boot, has_wide_sectors, shut_down, with_state
 from test_restart import kill_daemon, resume
 from test_votes import ROUND, command
 
@@ -108,3 +108,14 @@ def test_a_change_that_leaves_an_even_number_or_overwrites_data_is_refused(clust
         assert code == 2 and reason in events[-1]["message"], events
     assert not any(cluster.start_of("blank"))
     comes_to(cluster.disks, alpha)
+
+
+def test_a_maintenance_fills_the_first_places_with_the_others_sector_size(cluster):
+    *cluster.disks, first, second = [blank_file(cluster, f"wide{number}") for number in range(7)]
+    cluster.format("--sector-size", "4096", "--will-size", "256KiB")
+    alpha, = cluster.join("alpha")
+    assert command(alpha, "remove", "0", "1")[0] == 0
+    shut_down(alpha)
+    done = cluster.tenure("maintain", "--add-disks", first, second, *cluster.disks[2:])
+    assert done.returncode == 0 and "now has 5 disks" in done.stdout, done.stderr
+    assert has_wide_sectors(cluster, first) and has_wide_sectors(cluster, second)

@@ -2,7 +2,7 @@
 
 - **Status:** fixed
 - **Rank:** 3
-- **Test:** `AfterAChange.AMaintenanceCanAddDisksInAnyFreePlaces`, `AfterAChange.AMaintenanceThatAddsDisksCanBeKilledAfterAnyLabel` in `tools/sim/stories/after_changes_test.cc`
+- **Test:** `AfterAChange.AMaintenanceCanAddDisksInAnyFreePlaces`, `AfterAChange.AMaintenanceThatAddsDisksCanBeKilledAfterAnyLabel` in `tools/sim/stories/after_changes_test.cc`; `test_a_maintenance_fills_the_first_places_with_the_others_sector_size` in `tests/test_resize.py`
 - **Found by:** a tester of 0.5.0, on real processes
 
 ## How it showed

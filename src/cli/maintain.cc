@@ -68,22 +68,30 @@ Result<uint32_t> this_machine() {
   return failure("cannot read {}", kBootId);
 }
 
-// Disks that are added get the first one's --sector-size. An NBD server chooses its own.
+// That of the first disk which is formatted. A new one may have a place before it.
+size_t sector_bytes_of(EventLoop& loop, const std::vector<std::string>& addresses) {
+  for (size_t place = 0; place < addresses.size(); ++place) {
+    const auto disk = open_disk(loop, addresses[place], {.read_only = true});
+    if (!disk || addresses[place] == kNoDisk) continue;
+    RawDisk raw(loop.scheduler(), **disk, place);
+    if (!loop.complete(raw.connect())) break;
+    if (loop.complete(raw.read_label()).value_or(Label()).kind == Label::Kind::kTenure)
+      return (*disk)->slot_bytes();
+  }
+  return kSectorBytes;
+}
+
+// Disks that are added get the others' --sector-size. An NBD server chooses its own.
 Result<DiskList> open_disks(EventLoop& loop, const Arguments& arguments) {
   const std::vector<std::string>& addresses = arguments.config.disks;
   const auto queues = std::make_shared<QueueWatch>(addresses, arguments.config.uncounted_queue);
-  size_t sector_bytes = kSectorBytes;
+  const size_t sector_bytes = arguments.add_disks ? sector_bytes_of(loop, addresses) : kSectorBytes;
   return DiskList::open(addresses, [&](size_t place) {
-    auto disk = find_route(addresses[place]).and_then([&](const Route& route) {
+    return find_route(addresses[place]).and_then([&](const Route& route) {
       return open_disk(
           loop, addresses[place], route,
           {.least_sector_bytes = is_nbd(route) ? kSectorBytes : sector_bytes, .queues = queues});
     });
-    if (disk && place == 0 && arguments.add_disks) {
-      RawDisk first(loop.scheduler(), **disk, place);
-      if (loop.complete(first.connect())) sector_bytes = (*disk)->slot_bytes();
-    }
-    return disk;
   });
 }
 
