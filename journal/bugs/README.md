@@ -10,11 +10,13 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-1125 fixed, 101 open, 33 no fix possible.
+1146 fixed, 108 open, 33 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
-| [A603](A603.md) | 1 | fixed | A `Guard` ends another user's share | `GuardedShares.OutlastAGuardWhoseOwnWasReleased`, `GuardedShares.OutlastAGuardWhoseOwnWasReleasedByAnotherThread`, `GuardedShares.OutlastAGuardWhoseOwnWasOffered`, `GuardedShares.AreReleasedOnceTheyAreTakenBack` in `src/client/holdings_test.cc` |
+| [A103](A103.md) | 1 | fixed | A protected device that is added again under its lease is freed under its writer | `test_a_partition_that_is_added_again_is_still_its_holders` in `tests/test_flag_owner.py` |
+| [A105](A105.md) | 1 | fixed | A file in a named folder gets a second writer by a bind mount at its own path, or a hard link outside | `test_also_if_that_is_at_the_hosts_own_path_and_the_file_was_renamed`, `test_a_hard_link_outside_a_named_folder_is_refused` in `tests/test_claimed_images.py` |
+| [A603](A603.md) | 1 | fixed | A `Guard` ends another user's share | `GuardedShares.OutlastAGuardWhoseOwnWasReleased`, `GuardedShares.OutlastAGuardWhoseOwnWasReleasedByAnotherThread`, `GuardedShares.OutlastAGuardWhoseOwnWasOffered`, `GuardedShares.OutlastAnOlderGuardWhoseOwnWasReleased`, `GuardedShares.EndThoughAnotherCameAndWentInTheirScope` in `src/client/holdings_test.cc`; `test_a_block_whose_share_went_by_name_ends_no_other` in `tests/test_python_shares.py` |
 | [A607](A607.md) | 1 | fixed | `lvmlockctl --drop` frees the lock of a volume that is being activated | `test_and_that_of_a_volume_which_it_has_yet_to_activate` in `tests/test_lvm_changes.py` |
 | [A608](A608.md) | 1 | fixed | A second `lvmlockctl --drop` turns a mounted volume's exclusive lock into a share | `test_a_drop_turns_no_exclusive_activation_into_a_share` in `tests/test_lvm_changes.py` |
 | [D1](D1.md) | 1 | fixed | A command that has dropped root keeps root's connection | `test_a_child_cannot_use_the_socket_that_it_inherits`, `test_a_process_that_drops_root_has_its_new_users_rights`, `test_a_program_that_is_set_user_id_root_keeps_its_rights` in `tests/test_dropped_root.py` |
@@ -176,16 +178,22 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [Z5](Z5.md) | 1 | fixed | A file on a server gets another lease through a bind mount | `test_so_it_has_through_a_bind_mount` in `tests/test_images.py` |
 | [Z6](Z6.md) | 1 | fixed | A guest's `<lease>` does not wait for a file that it gained with no identity | `test_a_guest_that_gains_a_file_with_no_identity_waits_for_everything` in `tests/alone/test_named_images.py` |
 | [Z7](Z7.md) | 1 | fixed | An image's lease moves while a loop device on another node of it is mounted | `test_so_does_a_loop_mount_of_a_node_that_the_daemon_cannot_see` in `tests/alone/test_named_images.py` |
+| [A104](A104.md) | 2 | fixed | A protected LUN stays writable after its last share | `test_the_last_share_of_a_protected_device_waits_for_its_writers` in `tests/test_flag_owner.py` |
+| [A107](A107.md) | 2 | open | A held file that is moved out of its named folder passes for a local one | `test_so_is_a_held_file_that_was_moved_out` in `tests/test_claimed_images.py` |
 | [A203](A203.md) | 2 | fixed | A lease can name a disk whose addition is then taken back | `AfterAChange.HasEndedANewDiskTakesLeasesAndNotBefore` in `tools/sim/stories/after_changes_test.cc` |
 | [A300](A300.md) | 2 | open | A host that has not seen a guest since its snapshot starts it on the base | `test_nor_does_a_host_that_has_not_seen_the_guest_since` in `tests/libvirt/old_definition_stories.py` |
 | [A301](A301.md) | 2 | fixed | A boot script starts a lost guest on an image that it has left | `test_a_script_that_runs_at_boot_does_not_start_it_on_an_image_that_it_has_left` in `tests/libvirt/old_definition_stories.py`; `test_nor_on_any_other_image_until_it_is_forgotten` in `tests/test_libvirt_stale_starts.py` |
+| [A302](A302.md) | 2 | fixed | A guest migrates while another process on its host writes its image | `test_the_guest_does_not_migrate_beside_it` in `tests/test_libvirt_other_writers.py`; `test_a_guest_does_not_migrate_while_another_process_may_write_its_image` in `tests/libvirt/migration_stories.py` |
+| [A306](A306.md) | 2 | open | Nothing waits for a writer that opens a guest's image during its migration | `test_nor_beside_one_that_comes_during_the_migration` in `tests/test_libvirt_other_writers.py` |
+| [A311](A311.md) | 2 | fixed | A drain that mends a broken migration leaves the guest defined at its source | `test_a_drain_leaves_none_behind_though_its_migration_breaks` in `tests/libvirt/old_definition_stories.py` |
 | [A400](A400.md) | 2 | fixed | A judge forgets its only better witness while that one restarts | `LoneWitnessesOfAFleet.BelieveThatPeerThroughARestart` in `tools/sim/stories/lone_witnesses_test.cc` |
 | [A401](A401.md) | 2 | fixed | A reader that joins its host's share skips the drain for a hidden holder | `HiddenHolders.AreDrainedForByAReaderThatJoinsItsHostsShare` in `tools/sim/stories/hidden_holders_test.cc` |
-| [A402](A402.md) | 2 | open | An offer that a hidden host took can be taken again once its ID has an heir | `HiddenTakers.KeepAnOfferTakenThoughTheirIdHasAnHeir` in `tools/sim/open_bugs/hidden_takers_test.cc` |
+| [A402](A402.md) | 2 | fixed | An offer that a hidden host took can be taken again once its ID has an heir | `HiddenHolders.KeepAnOfferTakenThoughAHostWantsTheirId` in `tools/sim/stories/hidden_holders_test.cc` |
 | [A404](A404.md) | 2 | fixed | The lease for a vote or a change of disks does not ripen | `Ripening.IsNotSparedTheLeaseForAVote` in `tools/sim/stories/ripening_test.cc` |
 | [A407](A407.md) | 2 | open | With the cache, a short rollback can hide the grant of a host that can write no flag | `HiddenTakers.KeepAGrantThoughTheirFlagsAreHeldUp` in `tools/sim/open_bugs/hidden_takers_test.cc` |
 | [A408](A408.md) | 2 | fixed | A short rollback opens an offer again, after another host has held the lease | `UnripeWrites.OpenNoOfferAgain` in `tools/sim/stories/unripe_writes_test.cc` |
-| [A409](A409.md) | 2 | fixed | A short rollback takes an image disk off a dead reader's share | `UnripeWrites.TakeNoImageDiskOffADeadReadersShare` in `tools/sim/stories/unripe_writes_test.cc` |
+| [A409](A409.md) | 2 | fixed | A short rollback takes an image disk off a dead reader's share | `UnripeWrites.TakeNoImageDiskOffADeadReadersShare`, `UnripeWrites.NorOffThatOfAReaderWhichPresentedAnother` in `tools/sim/stories/unripe_writes_test.cc` |
+| [A410](A410.md) | 2 | fixed | A disk is replaced without `--vacated` though a hidden holder may have written to its array | `HiddenHolders.KeepTheirArrayFromBeingReplacedWithoutTheOperatorsWord` in `tools/sim/stories/hidden_vacancies_test.cc` |
 | [A505](A505.md) | 2 | fixed | With the cache, a page that every disk has lost gives a second holder | `PagesLostEverywhere.HideNoLeaseFromASearchOrFromALaterNote` in `tools/sim/stories/pages_lost_everywhere_test.cc`; `Pages.OneThatEveryDiskHasLostHidesNoLease` in `tools/sim/stories/pages_test.cc` |
 | [A507](A507.md) | 2 | fixed | A short rollback erases a definition or a receipt, and nobody notices | `RolledBackWill.GivesNoOldDefinitionOnceTheOtherDiskHasDied`, `RolledBackWill.ListsNoStoppedGuestOnceTheOtherDiskHasDied` in `tools/sim/stories/rolled_back_wills_test.cc` |
 | [A508](A508.md) | 2 | fixed | A host that lacks a disk gives an old list while that disk refuses a member's writes | `FirstSweeps.ReachEveryMemberThoughThatWillsDiskRefusesWrites` in `tools/sim/stories/first_sweeps_test.cc` |
@@ -301,7 +309,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K735](K735.md) | 2 | fixed | A drain migrates a guest that has since been told to park, or been given a label | `test_a_guest_that_changes_during_a_migration_stays` in `tests/libvirt/drain_stories.py`; `test_one_that_is_being_parked_does_not_migrate` in `tests/test_libvirt_marks.py` |
 | [K736](K736.md) | 2 | fixed | A guest with a writable local folder is restarted on another host's folder | `test_a_guest_with_local_state_has_none` in `tests/test_libvirt_definitions.py` |
 | [K737](K737.md) | 2 | fixed | After two disks are removed, a guest with two leases never comes back | `RemovedDisks.KeepNoLeaseOfAGuestFromIt`, `MovedImages.AreDrainedForATakerThatNamesTheDiskThatLeft` in `tools/sim/stories/moved_images_test.cc` |
-| [K741](K741.md) | 2 | fixed | After a change of hostname, every fence of a running node succeeds | `test_a_node_keeps_its_name_until_it_has_left_cleanly` in `tests/test_certain_fences.py` |
+| [K741](K741.md) | 2 | fixed | After a change of hostname, every fence of a running node succeeds | `test_a_node_keeps_its_name_until_it_has_left_cleanly`, `test_a_copy_of_a_nodes_disk_has_its_own_name` in `tests/test_certain_fences.py` |
 | [K742](K742.md) | 2 | fixed | A kubelet runs under an out-of-service taint with the other effect | `test_no_kubelet_is_admitted_under_a_taint_of_either_effect`, `test_an_operators_taint_counts_whatever_its_effect` in `tests/test_kubernetes_controller.py` |
 | [K743](K743.md) | 2 | fixed | After a restore and a maintenance, a certain fence succeeds for a host that was never reset | `CertainFences.TakeNoRestoredListingForProof` in `tools/sim/stories/certain_fences_test.cc` |
 | [L7](L7.md) | 2 | fixed | Two readers' writes interleave across a writer that skips their disk | `ReadersPastAWriter.WaitForAReaderThatEndedBeforeIt`, `ReadersPastAWriter.WaitForItOnItsOwnHostToo`, `ReadersPastAWriter.SeeThatItHasEndedIfTheWriterCould`, `ReadersPastAWriter.WaitForAReaderWhoseHostDiedBeforeIt`, `ReadersPastAWriter.WaitForAReaderWhoseIdHasANewHolder`, `ReadersPastAWriterInAFleet.WaitForAReaderWhoseVerdictHasNotReachedThem` in `tools/sim/stories/readers_past_a_writer_test.cc` |
@@ -320,7 +328,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R52](R52.md) | 2 | fixed | A libvirtd that hung carries out a rescue's start after the guest has changed or stopped | `test_a_rescues_start_is_refused_once_the_guest_has_been_stopped` in `tests/libvirt/comeback_stories.py` |
 | [R102](R102.md) | 2 | no fix possible | A command that succeeds with a write unanswered gets no drain | `test_a_command_that_succeeds_with_a_write_unanswered_keeps_the_lease` in `tests/test_uncovered_writers.py`; `test_so_is_one_that_has_connected_to_a_lock_disks_port`, `test_and_one_whose_server_the_host_has_only_now_logged_in_to` in `tests/test_uncovered_writers.py`; `Peers.MayEachHaveConnectedToALockDiskThatIsBehindAUnixSocket` in `src/daemon/clients_test.cc`; `test_a_name_with_image_disks_drains_after_a_failure_that_its_command_ignored`, `test_an_unmapped_name_drains_the_array_of_a_device_that_has_failed` in `tests/alone/test_read_only_flags.py`; `open_multipath_map`, `failed_write_on_nvme` in `tools/san/open_images.py` |
 | [R103](R103.md) | 2 | no fix possible | A program that lets go with a request uncollected gets no drain | `test_a_block_that_ends_with_a_write_unanswered_keeps_the_lease` in `tests/test_uncovered_writers.py`; `test_and_a_program_that_has`, `test_even_if_its_lease_is_unmapped_or_it_offers_that` in `tests/test_uncovered_writers.py`; `test_a_clean_end_drains_if_nothing_counts_the_images_failed_writes` in `tests/alone/test_read_only_flags.py`; `test_so_it_does_for_a_debugger_that_never_sleeps` in `tests/alone/test_borrowed_memory.py` |
-| [R104](R104.md) | 2 | no fix possible | A write that a server with no lock disk has received can land late | `test_a_write_that_another_server_has_received_keeps_the_lease` in `tests/test_uncovered_writers.py` |
+| [R104](R104.md) | 2 | no fix possible | A write that a server with no lock disk has received can land late | `test_a_write_that_another_server_has_received_keeps_the_lease` in `tests/test_uncovered_writers.py`; `network_disks_of_commands` in `tools/san/queues.py` |
 | [R120](R120.md) | 2 | fixed | A rescued name can have a lower generation than its image's last holder | `test_a_rescued_names_generation_follows_its_images_last_holder`, `test_a_rescuer_knows_a_taker_with_an_image_by_the_rescues_generation` in `tests/test_aliases.py`; `Starts.ATakerWithAnImageGetsALaterGenerationAndTheRescuerKeepsItsOwn` in `tools/sim/stories/starts_test.cc` |
 | [R270](R270.md) | 2 | fixed | A joiner that lacks a disk and is frozen for a moment does not outlast its peers' leave | `FarArray.IsReadBeforeSuchAJoinerIsGrantedThoughAFreezeMadeEveryDiskLookFar` in `tools/sim/stories/laggards_test.cc` |
 | [R271](R271.md) | 2 | fixed | A ballot or a verdict whose host is frozen passes over a disk that answers | `FrozenBallot.StillReadsTheOnlyDiskThatHasAGrant`, `FrozenBallot.ReadsAFarDiskWhoseAnswersHaveWaitedThroughTwoFreezes` in `tools/sim/stories/frozen_ballots_test.cc`; `SilentLosses.AVerdictHearsThatDiskThoughItsJudgeIsFrozenWhileItWaits` in `tools/sim/stories/silent_losses_test.cc` |
@@ -343,7 +351,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R951](R951.md) | 2 | fixed | A far array, a short freeze and a silent rollback can hide a grant | `FarArray.IsReadOnceAPeerHasLostAnotherThatItsFreezeMadeLookSlow` in `tools/sim/stories/laggards_test.cc`; `test_a_far_array_is_read_after_a_short_freeze_whatever_the_draw` in `tests/test_shifted_stories.py` |
 | [R956](R956.md) | 2 | fixed | A guest with no mark outlasts its lease if the keeper is killed | `test_a_command_that_only_asks_a_service_is_refused` in `tests/test_run_endings.py` |
 | [S1](S1.md) | 2 | fixed | A host starts on disks that were all restored, under a running holder, to when no host ran | `OldCopies.AHolderThatNoCopyShowsKeepsItsLease`, `HeadStarts.ServeOneHostThoughTheDisksGoBackToTheirFormat`, `HeadStarts.EndOnceAnotherHostMayHaveJoined` in `tools/sim/stories/first_hosts_test.cc`; `test_disks_that_go_back_to_their_format_give_no_second_holder` in `tests/test_first_hosts.py` |
-| [S140](S140.md) | 2 | no fix possible | A file on a file server moves while its only descriptor is in a socket's queue | `test_even_if_linux_shows_no_count` in `tests/test_image_writers.py` |
+| [S140](S140.md) | 2 | no fix possible | A file on a file server moves while its only descriptor is in a socket's queue | `test_even_if_linux_shows_no_count` in `tests/test_image_writers.py`; `hidden_writers_on_nfs` in `tools/san/hidden_writers.py` |
 | [S163](S163.md) | 2 | fixed | Most disks are restored while a rival's daemon restarts, and it does not wait for the holder | `UnseenRestores.DuringAQuickRestartGiveNoSecondHolder`, `UnseenRestores.OfTwoDisksInTurnHideNoRenewal` in `tools/sim/stories/unseen_restores_test.cc` |
 | [S180](S180.md) | 2 | fixed | A silent rollback that erases a silent host's return makes its verdict early | `ErasedReturn.OnTheUsualDisksIsOutwaitedByAJudgeThatHearsOne`, `ErasedReturn.OnOtherDisksHasEarnedOnlyTheSlack`, `ErasedReturn.ThatHadRipenedIsOutwaitedByAJudgeWithAGap`, `ErasedReturn.OfOnePulseIsNotTakenForOneThatCameTooLate` in `tools/sim/stories/returns_test.cc` |
 | [S181](S181.md) | 2 | fixed | Claims do not fully ripen on slow or overloaded arrays | `RipeClaims.OutliveARollbackWhileEveryArrayIsSlow`, `RipeClaims.OutliveItWhileTheRivalsOtherArrayIsCrowded` in `tools/sim/stories/ripening_test.cc` |
@@ -469,7 +477,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [W15](W15.md) | 2 | fixed | A host writes for ever to another LUN that has been given its disk's number | `MovedLuns.NoRenewalLandsOnTheOtherLun` in `tools/sim/stories/moved_luns_test.cc` |
 | [W16](W16.md) | 2 | no fix possible | A write lands on another LUN that has just been given its disk's number | `MovedLuns.AWriteThatIsOnItsWayMissesTheOtherLun`, `MovedLuns.ARenewalMissesALunThatTookTheNumberDuringAStall` in `tools/sim/open_bugs/moved_luns_test.cc`; `MovedLuns.AClaimThatIsBegunASecondLaterMissesTheOtherLun`, `MovedLuns.SoDoesAReleaseAfter50Milliseconds`, `MovedLuns.SoDoesADrainCheck`, `MovedLuns.AHostThatHearsNoAnswerStillRenewsAndReleases` in `tools/sim/stories/moved_luns_test.cc`; `MovedLuns.ARepairStopsAfterTheWritesThatAreOnTheirWay`, `MovedLuns.SoDoesAFormat` in `tools/sim/stories/moved_new_luns_test.cc` |
 | [W17](W17.md) | 2 | fixed | The drain check passes under the backlog of a host with long queues | `Drains.ACheckOutlastsTheBacklogOfAHostWithLongerQueues`, `Drains.SoItDoesIfTheyGrewAfterTheLastRenewal`, `Drains.SoItDoesIfTheRivalsDaemonHasRestarted`, `Drains.SoDoesTheCheckOfAMaintenance` in `tools/sim/stories/backlogs_test.cc` |
-| [W20](W20.md) | 2 | no fix possible | A host has more writes in flight than the cluster's queue bound, and cannot know it | `HeldWrites.ACheckOutlastsABacklogOnConnectionsThatOnlyImagesUse` in `tools/sim/open_bugs/held_writes_test.cc`; `QueueBound.AHostThatExceedsItDoesNotJoin`, `QueueBound.AHostThatComesToExceedItKeepsItsLeasesAndGetsNoMore` in `tools/sim/stories/queue_bound_test.cc`; `HostQueuesTest.AWritableMountWithDataServersNeedsTheOperatorsWord` in `src/platform/disks/host_queues_test.cc`; `test_a_writable_network_disk_needs_the_operators_word_on_its_queue` in `tests/test_libvirt_guards.py`; `queues_of_images` in `tools/san/queues.py` |
+| [W20](W20.md) | 2 | no fix possible | A host has more writes in flight than the cluster's queue bound, and cannot know it | `HeldWrites.ACheckOutlastsABacklogOnConnectionsThatOnlyImagesUse` in `tools/sim/open_bugs/held_writes_test.cc`; `QueueBound.AHostThatExceedsItDoesNotJoin`, `QueueBound.AHostThatComesToExceedItKeepsItsLeasesAndGetsNoMore` in `tools/sim/stories/queue_bound_test.cc`; `HostQueuesTest.AWritableMountWithDataServersNeedsTheOperatorsWord` in `src/platform/disks/host_queues_test.cc`; `test_a_writable_network_disk_needs_the_operators_word_on_its_queue` in `tests/test_libvirt_guards.py`; `queues_of_images`, `network_disks_of_commands` in `tools/san/queues.py` |
 | [W24](W24.md) | 2 | fixed | Lowering the NFS slots after mounting shortens the drain check, and not the queue | `HostQueuesTest.ATransportKeepsTheSlotsThatItWasMadeWith` in `src/platform/disks/host_queues_test.cc`; `nfs_with_default_slots` in `tools/san/queues.py` |
 | [W25](W25.md) | 2 | fixed | An NFS 4.1 session is counted by a setting that Linux ignores for it | `HostQueuesTest.AnNfsServerCountsOnceForAllItsMounts` in `src/platform/disks/host_queues_test.cc`; `queues_of_images` in `tools/san/queues.py` |
 | [W27](W27.md) | 2 | fixed | A drain check counts no queue of NBD, SMB or a container's NFS mount | `HostQueuesTest.AnNbdDeviceCountsWhileItIsConnectedAndWritable`, `HostQueuesTest.SmbCountsAsItsCreditsOnceAMountIsWritable`, `HostQueuesTest.AMountCountsInAnyNamespaceAndOnlyOnce`, `HostQueuesTest.AMountCountsThoughAnotherCoversIt`, `HostQueuesTest.ADiskOnNbdTellsOfThemToo` in `src/platform/disks/host_queues_test.cc`; `queues_beside_disks_on_nbd` in `tools/san/queues.py` |
@@ -485,7 +493,15 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [A2](A2.md) | 3 | fixed | `tenure` dies of SIGPIPE halfway through its work | `test_commands_finish_their_work_and_give_their_status` in `tests/test_gone_readers.py` |
 | [A100](A100.md) | 3 | fixed | `tenure run` never ends where /proc is not mounted | `test_a_file_has_its_identity_through_a_bind_mount` in `tests/test_claimed_images.py` |
 | [A101](A101.md) | 3 | fixed | `who PATH` says that nobody has an image that is held | `test_a_name_that_drains_does_not_hide_its_images_holder` in `tests/test_image_paths.py` |
+| [A106](A106.md) | 3 | fixed | Clients that may use their image are refused, with a false reason | `test_but_not_one_that_has_it_in_another_way`, `test_nor_one_whose_first_thread_has_ended` in `tests/test_claimed_images.py` |
 | [A200](A200.md) | 3 | fixed | A reload with "-" for a dead disk passes its vetting, and kills the daemon | `test_a_reload_with_a_list_that_no_daemon_starts_with_is_refused` in `tests/test_reload_lists.py` |
+| [A206](A206.md) | 3 | fixed | After a repair of the old disk, `disk add` no longer ends a replacement | `Plan.IsNotTakenToBeDoneOnceTheOldDiskIsRepaired` in `tools/sim/stories/replacement_plans_test.cc` |
+| [A207](A207.md) | 3 | fixed | One upgraded host puts a vote in the headers, which keeps hosts of 0.5.0 out | `AfterAChange.NoVoteIsPutInAHeader` in `tools/sim/stories/after_changes_test.cc` |
+| [A307](A307.md) | 3 | fixed | `tenure park` stops a guest that does not fit once its host has rebooted | `test_one_that_would_not_fit_after_a_reboot_is_left_running` in `tests/test_parking.py` |
+| [A308](A308.md) | 3 | fixed | A drain counts a destination's guests that have no definition twice | `test_but_not_twice_if_linux_counts_it_already` in `tests/libvirt/drain_stories.py` |
+| [A310](A310.md) | 3 | fixed | A disk that was plugged in for one run becomes a part of a host's definition | `test_a_disk_that_is_plugged_in_for_one_run_does_not_outdate_it` in `tests/libvirt/old_definition_stories.py` |
+| [A312](A312.md) | 3 | open | A guest that ends as it arrives stays down if that host cannot start it | `test_one_that_its_destination_cannot_start_again_starts_elsewhere` in `tests/libvirt/drain_stories.py` |
+| [A313](A313.md) | 3 | open | A drain to a host of 0.5.0 leaves the guest down if that libvirtd crashes at the switch | `test_a_destination_that_gives_no_mark_does_not_lose_it` in `tests/test_libvirt_marks.py` |
 | [A403](A403.md) | 3 | fixed | A host disarms with a write in flight to a disk that has left | `Leavers.LetGoOfTheirWritesToDisksThatHaveLeft` in `tools/sim/stories/last_writes_of_leavers_test.cc` |
 | [A405](A405.md) | 3 | open | One silent rollback can let a repair run beside another command on the disks | `HiddenTakers.KeepTheLeaseForARepair` in `tools/sim/open_bugs/hidden_takers_test.cc` |
 | [A500](A500.md) | 3 | fixed | A parked guest is listed as lost after one other host reboots | `Parking.HostsWithSlowClocksNeverSeemToHaveJoinedSince` in `tools/sim/stories/parking_test.cc` |
@@ -629,7 +645,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K755](K755.md) | 3 | fixed | `disk replace` takes another place's address, and then no daemon can start | `test_a_replacement_is_refused_the_address_of_another_place`, `test_a_daemon_starts_though_its_note_has_one_address_twice` in `tests/test_replace.py` |
 | [K756](K756.md) | 3 | fixed | A repaired or restored disk never gets the addresses back | `Addresses.ComeBackToADiskThatHasLostThem` in `tools/sim/stories/replacement_plans_test.cc` |
 | [K757](K757.md) | 3 | fixed | `disk replace` says "refused" after it has retired the old disk | `test_a_replacement_that_has_retired_the_old_disk_does_not_say_refused` in `tests/test_replace.py` |
-| [K758](K758.md) | 3 | fixed | `maintain --add-disks` is refused for good after a live change | `AfterAChange.AMaintenanceCanAddDisksInAnyFreePlaces`, `AfterAChange.AMaintenanceThatAddsDisksCanBeKilledAfterAnyLabel` in `tools/sim/stories/after_changes_test.cc` |
+| [K758](K758.md) | 3 | fixed | `maintain --add-disks` is refused for good after a live change | `AfterAChange.AMaintenanceCanAddDisksInAnyFreePlaces`, `AfterAChange.AMaintenanceThatAddsDisksCanBeKilledAfterAnyLabel` in `tools/sim/stories/after_changes_test.cc`; `test_a_maintenance_fills_the_first_places_with_the_others_sector_size` in `tests/test_resize.py` |
 | [K761](K761.md) | 3 | fixed | lvcreate often fails for a protected group's first thin pool | `test_udevs_event_for_an_earlier_device_of_that_number_flags_nothing` in `tests/test_flag_owner.py`; `protected_group_makes_thin_pools` in `tools/san/protected_devices.py` |
 | [K762](K762.md) | 3 | fixed | A typo in tenure.toml stops udev from protecting devices, with no reload | `test_a_typo_in_the_settings_does_not_stop_udev` in `tests/test_flag_owner.py` |
 | [K763](K763.md) | 3 | fixed | No volume is protected in a group whose name has one of LVM's reserved words | `protected_group_makes_thin_pools` in `tools/san/protected_devices.py` |
@@ -646,7 +662,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [K781](K781.md) | 3 | fixed | An unpark is reported as a failed start | `Marks.AnUnparkOnAnotherHostIsNoFailedStart` in `tools/sim/stories/marks_test.cc`; `test_it_keeps_its_room_on_a_host_that_is_over_its_limit` in `tests/test_parking.py` |
 | [K783](K783.md) | 3 | fixed | One destination that hangs costs a drain an hour for each guest, and pins them | `test_a_host_whose_libvirtd_hangs_is_passed_over` in `tests/libvirt/drain_stories.py` |
 | [K791](K791.md) | 3 | fixed | A short stall during a boot keeps the kubelet down for good | `test_admission_asks_again_while_tenure_cannot_say` in `tests/test_kubernetes_controller.py` |
-| [K792](K792.md) | 3 | fixed | If `tenure node` ends once while it waits, the manager never starts | `test_a_node_that_waits_outlasts_its_daemon` in `tests/test_certain_fences.py` |
+| [K792](K792.md) | 3 | fixed | If `tenure node` ends once while it waits, the manager never starts | `test_a_node_that_waits_outlasts_its_daemon`, `test_so_does_one_whose_lease_has_yet_to_be_listed` in `tests/test_certain_fences.py` |
 | [K793](K793.md) | 3 | fixed | `tenure node` is often refused at the first boot after disks were added | `NodeLeases.AreOnlyForRootOnTheirOwnHostWithAWatchdogAndEveryDisk` in `tools/sim/stories/certain_fences_test.cc` |
 | [K794](K794.md) | 3 | fixed | With a full will, `tenure node` succeeds, and no fence can | `NodeLeases.AreListedThoughTheWillIsFull` in `tools/sim/stories/certain_fences_test.cc` |
 | [K795](K795.md) | 3 | fixed | The runbook's maintenance hangs on a node | `life_of_a_node` in `tools/qemu/nodes.py` |
@@ -912,13 +928,25 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [A202](A202.md) | 4 | fixed | If a replacement loses its host and its new disk, the old disk stays out | `Plan.IsTakenBackIfItsHostAndTheNewDiskAreLost` in `tools/sim/stories/replacement_plans_test.cc` |
 | [A204](A204.md) | 4 | open | A change in the number of disks can need the operator after three faults | `JointStep.EndsWithNoOperatorThoughAnOldDiskAndANewOneAreDown`, `JointStep.EndsWithNoOperatorAfterAPowerLossWithAnOldDiskDown` in `tools/sim/open_bugs/stuck_changes_test.cc` |
 | [A205](A205.md) | 4 | fixed | A disk that joins a running cluster does not get its sector size | `test_a_new_disk_gets_the_sector_size_of_the_others` in `tests/test_replace.py` |
+| [A208](A208.md) | 4 | fixed | A `disk add` that comes too late leaves nobody to finish the replacement | `Plan.IsFinishedThoughAnOperatorTriedTooLateToEndIt` in `tools/sim/stories/replacement_plans_test.cc` |
+| [A209](A209.md) | 4 | fixed | Beside a restored first disk that 0.5.0 has left open, no host can be upgraded | `AfterAChange.AFirstDiskThatWasRestoredWhileNoHostRanKeepsOutTheNewList` in `tools/sim/stories/after_changes_test.cc` |
+| [A210](A210.md) | 4 | fixed | A reload takes a list that has one disk twice | `test_a_reload_with_a_new_disk_in_the_wrong_place_is_refused` in `tests/test_reload_lists.py` |
+| [A211](A211.md) | 4 | fixed | A disk that is kept out stays `unverified` after its array restarts | `KeptOutDisk.ShowsAsOkOnceItAnswersAgain` in `tools/sim/stories/after_changes_test.cc` |
 | [A303](A303.md) | 4 | open | A drain can send a guest to a host whose will is full | `test_no_guest_is_sent_to_a_host_whose_will_is_full` in `tests/libvirt/drain_stories.py` |
 | [A304](A304.md) | 4 | open | A drain that is killed just as a migration begins can let another overfill the destination | `test_so_does_one_that_has_yet_to_reach_its_destination` in `tests/libvirt/drain_stories.py` |
-| [A502](A502.md) | 4 | open | Connections that keep breaking in mid-pulse, each within 2 s of the last, get the host reset | `AimedBreaks.ResetNoHost` in `tools/sim/open_bugs/aimed_breaks_test.cc` |
+| [A309](A309.md) | 4 | fixed | `tenure drain -- --undefinesource` moves no defined guest | `test_a_drain_leaves_none_behind_though_its_migration_breaks` in `tests/libvirt/old_definition_stories.py` |
+| [A411](A411.md) | 4 | fixed | Beside a dead array, a verdict of 0.5.0's stops each lease that names no disk | `HiddenHolders.OfAnOlderReleaseAreNotDrainedForOnADiskThatTheyHadLost` in `tools/sim/stories/hidden_holders_test.cc` |
+| [A412](A412.md) | 4 | fixed | Beside a dead array, an old doubt bars each offer once its presenter's daemon restarts | `HiddenHolders.BarNoLaterOfferThoughItsPresenterHasRestarted` in `tools/sim/stories/hidden_holders_test.cc` |
+| [A413](A413.md) | 4 | open | Beside a dead array, an ID that was reused under 0.5.0 stops each lease that names no disk | `HiddenTakers.OfAnOlderReleaseHoldUpNoLeaseOnceTheirIdHasAnHeir` in `tools/sim/open_bugs/hidden_takers_test.cc` |
+| [A414](A414.md) | 4 | fixed | A doubt keeps a guest down whose image is known to be on a sound array | `HiddenHolders.HoldUpNoTakerOfAnImageThatIsKnownToBeElsewhere` in `tools/sim/stories/hidden_holders_test.cc`; `test_a_guest_that_waits_for_an_array_holds_up_no_other` in `tests/test_ha.py` |
+| [A502](A502.md) | 4 | open | Connections that keep breaking in mid-pulse, each within 2 s of the last, get the host reset | `AimedBreaks.ResetNoHost` in `tools/sim/open_bugs/aimed_breaks_test.cc`; `UnluckyDraws.ResetNoHostInAMinuteOfBreaks` in `tools/sim/open_bugs/unlucky_draws_test.cc` |
 | [A503](A503.md) | 4 | fixed | A daemon that takes over does not renew while a write to its folder hangs | `test_a_new_daemon_renews_while_a_write_to_its_folder_hangs` in `tests/test_stalled_starts.py` |
 | [A506](A506.md) | 4 | open | On disks that take up to 12 s for a write, a host may fail to leave | `SlowestLeaves.EndWithinAFenceTime` in `tools/sim/open_bugs/slowest_leaves_test.cc` |
 | [A509](A509.md) | 4 | open | With the cache, a daemon that returns late beside a stalled and a crowded array can be reset | `CrowdedCaches.LeaveRoomForEveryLateReturn` in `tools/sim/open_bugs/crowded_caches_test.cc` |
+| [A512](A512.md) | 4 | open | With a cache, hosts that reboot beside one survivor can take over 5 s to join | `UnluckyDraws.LetEveryHostJoinBesideASurvivorInFiveSeconds` in `tools/sim/open_bugs/unlucky_draws_test.cc` |
+| [A513](A513.md) | 4 | open | Beside a stalled array, a verdict's slack makes a failover up to 3 s late | `UnluckyDraws.MoveALeaseOnTimeBesideAStalledArray` in `tools/sim/open_bugs/unlucky_draws_test.cc` |
 | [A615](A615.md) | 4 | fixed | After a restart of `lvmlockd`, an older report keeps deactivated volumes locked | `test_an_older_report_keeps_no_volume_locked` in `tests/test_lvm_changes.py` |
+| [A616](A616.md) | 4 | open | After any maintenance, a node that died before it cannot be fenced | `DeadNodes.CanBeFencedAfterAMaintenanceOfDisksThatWereNotRestored` in `tools/sim/open_bugs/after_maintenance_test.cc` |
 | [B1](B1.md) | 4 | fixed | Hosts that boot together can get a host reset that needs a very narrow array | `SlowJoins.LeaveRoomOnANarrowerDisk` in `tools/sim/stories/slow_joins_test.cc` |
 | [D37](D37.md) | 4 | no fix possible | A grant can make the removal of an idle device fail | `test_a_grant_opens_no_device_that_nobody_has_open` in `tests/alone/test_page_cache.py`; `test_the_grant_of_an_image_opens_no_other_device` in `tests/alone/test_page_cache.py`; `open_volume` in `tools/san/open_images.py` |
 | [E2](E2.md) | 4 | fixed | One slow disk of three puts a failover off by up to 4.5 s | `OneSlowDisk.HardlyDelaysAFailover` in `tools/sim/stories/one_slow_disk_test.cc` |
@@ -1003,7 +1031,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [O2](O2.md) | 4 | fixed | A pulse waits behind its host's own work | `test_a_pulse_does_not_wait_behind_its_hosts_own_work` in `tests/slow/test_crowded_arrays.py` |
 | [O3](O3.md) | 4 | fixed | One read of the table can reset its host on a fair array | `FairArrays.ResetNobodyAsLoadBeginsOnALargeTable` in `tools/sim/stories/fair_arrays_test.cc` |
 | [O4](O4.md) | 4 | fixed | A dead host's leases do not move when every peer races on full arrays | `test_leases_move_in_a_minute_when_every_peer_races_on_full_arrays` in `tests/slow/test_crowded_arrays.py` |
-| [O5](O5.md) | 4 | open | Within the limits for slow disks, a failover can be late or never come | `test_leases_move_while_one_array_is_down_and_a_slow_one_restarts_each_minute`, `test_leases_move_in_a_minute_on_arrays_with_the_least_capacity` in `tests/test_late_failovers.py`; `test_every_failover_on_failing_arrays_meets_its_target` in `tests/slow/test_sick_rows.py`; `VotedOut.LeasesMoveThoughASlowArrayRestartsEachMinute` in `tools/sim/stories/voted_out_test.cc` |
+| [O5](O5.md) | 4 | open | Within the limits for slow disks, a failover can be late or never come | `test_leases_move_while_one_array_is_down_and_a_slow_one_restarts_each_minute`, `test_leases_move_in_a_minute_on_arrays_with_the_least_capacity` in `tests/test_late_failovers.py`; `test_every_failover_on_failing_arrays_meets_its_target` in `tests/slow/test_sick_rows.py`; `VotedOut.LeasesMoveThoughASlowArrayRestartsEachMinute` in `tools/sim/stories/voted_out_test.cc`; `test_two_slow_arrays_delay_no_failover_whatever_the_draw` in `tests/test_overload.py` |
 | [O6](O6.md) | 4 | fixed | A large read starts again after each error, so hosts are slow to join | `test_a_second_of_errors_each_minute_does_not_double_a_join` in `tests/test_late_joins.py`; `test_hosts_join_though_errors_break_into_their_long_reads` in `tests/slow/test_crowded_arrays.py` |
 | [O7](O7.md) | 4 | open | After arrays or daemons restart, the fleet fills the arrays with its checks | `test_the_fleet_leaves_room_on_arrays_that_have_just_restarted` in `tests/slow/test_crowded_arrays.py`; `test_starved_arrays_meet_their_targets` in `tests/slow/test_sick_rows.py` |
 | [O8](O8.md) | 4 | fixed | A takeover gives way to itself | `test_a_takeover_does_not_give_way_to_itself` in `tests/slow/test_crowded_arrays.py` |
@@ -1083,7 +1111,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [R823](R823.md) | 4 | open | A cordoned host cannot change an inactive volume in LVM's shell | `test_also_beside_another_command_or_in_the_shell` in `tests/test_lvm_changes.py` |
 | [R910](R910.md) | 4 | fixed | A dead host's offered share waits for an array that its image is not on | `OfferedShare.OfADeadHostWaitsOnlyForTheImagesDisk` in `tools/sim/stories/offered_shares_test.cc` |
 | [R911](R911.md) | 4 | open | On overloaded arrays, a dead host's last guest sometimes restarts late | `test_guests_restart_in_time_on_overloaded_arrays_whatever_the_draw` in `tests/test_past_seeds.py` |
-| [R920](R920.md) | 4 | open | On disks with no WWID, a host that still reaches a minority fails over a renewal late | `MinorityPulses.DelayNoFailover` in `tools/sim/open_bugs/minority_pulses_test.cc` |
+| [R920](R920.md) | 4 | open | On disks with no WWID, a host that still reaches a minority fails over a renewal late | `MinorityPulses.DelayNoFailover` in `tools/sim/open_bugs/minority_pulses_test.cc`; `UnluckyDraws.MoveTheLeaseOfAHostWithOneDiskOnTime` in `tools/sim/open_bugs/unlucky_draws_test.cc` |
 | [R930](R930.md) | 4 | fixed | A disk that has caught up is marked stale again for the same loss | `Healing.IsNotUndoneByASpareSlotThatShowsTheOldLoss` in `tools/sim/stories/healing_test.cc` |
 | [R931](R931.md) | 4 | fixed | In a large fleet a stale disk takes minutes to vote again | `Healing.IsNotTriedByAWholeFleetAtOnce`, `Healing.IsAwaitedByAFleetThatDoesNotAuditTheDiskMeanwhile`, `Healing.OfAnEmptyDiskWaitsForNoListOfEveryLease` in `tools/sim/stories/healing_test.cc` |
 | [R940](R940.md) | 4 | fixed | On long timers, an autostart gives up before a host with no running peer has joined | `test_an_autostart_outlasts_a_first_join_on_long_timers` in `tests/test_first_autostart.py` |
