@@ -1205,7 +1205,7 @@ The rates are of 0.5.0, on other values of `TENURE_SEED_SHIFT`. A second reader,
 | `LateReturns.FindRoomOnAnArrayThatIsOwedPages` | 2 of 16 | [A509](bugs/A509.md) | At most 10 resets on 24 seeds, where 6 are usual | The old form is an expected failure |
 | `LoneSurvivors.LetAFewHostsWithACache…` | 10 of 24 | A join takes 2.6 to 5.7 s, and once 7, by when the survivor's next pulse is due. | It reboots 0.75 s after one. | The old form is an expected failure of [A512](bugs/A512.md) |
 | `UnmappedHolder.IsFollowedOnTimeByAWaiter…`, with the cache | 1 of 8 | It asked for the holder before the claim was marked as held. | It waits 10 ms. | As strict |
-| `Repair.TwoNewDisksForOnePlace…` | 3 of 40, and with the cache | Its rival rightly waited for a check-in of the holder, with which it shared no disk. Its first repair also never got as far as the marks, so its mutation survived. | They share a disk until the grant, and only the repair's marks fail. It catches its mutation, and runs with the cache. | Stricter |
+| `Repair.TwoNewDisksForOnePlace…` | 3 of 40, and with the cache | Its rival rightly waited for a check-in of the holder, with which it shared no disk. Its first repair also never got as far as the marks, so its mutation survived. | They share a disk until the grant, and only the repair's marks fail. It catches its mutation, and runs with the cache. Its second repair says that the array is vacated, which [A410](bugs/A410.md)'s fix asks for there. | Stricter |
 | `test_one_map_lets_a_lease_move…`, on real processes | | It slept for 7 s, which a late pulse could undo. | It waits until the pulses show 6 s with no gap. | As eased as it was |
 | `FirstSweeps.NorWhileAnArrayRefusesWrites` | | It caught the loss of S400's fix on one seed in six. | 12 seeds | Stricter |
 

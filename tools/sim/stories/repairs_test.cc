@@ -19,7 +19,8 @@ TEST(Repair, TwoNewDisksForOnePlaceAreNeverBothUsed) {
   cluster.wait(20s);
   cluster.kill_host(kHolder);
   cluster.wait(1min);
-  ASSERT_TRUE(cluster.repair(kRival, kC));
+  // The holder died while C was away, so it may be in doubt. It had no image.
+  ASSERT_TRUE(cluster.repair(kRival, kC, true));
   ASSERT_TRUE(cluster.start_all());
   cluster.wait(2min);
 
