@@ -17,4 +17,4 @@ A Guard knew its grant by name and generation, and one host's shares have the sa
 
 The client notes who uses each share. A thread gives up the newest that it took. If a Guard has that one, the next of that lease's Guards to end does nothing, whichever it is. Python's `with` blocks had the same bug, and go by the same rule.
 
-The first fix took a release for that of the thread's innermost Guard. A second tester released the older of two, and lost the other. It also kept a share for good after a helper had taken and released one inside a Guard's scope.
+The first fix took a release for that of the thread's innermost Guard. A second tester released the older of two, and lost the other. It also kept a share for good after a function had taken and released one inside a Guard's scope.
