@@ -27,10 +27,11 @@ It also breaks if a disk counts as told by an earlier term's joint step, as a de
 
 "Any majority" is not possible. Say that A and E are down in the joint step of A to E, and may come back:
 
-- If the hosts go large, B is restored, and a host with the old list joins on A and B.
-- If they go small, the dead leader may have posted the large step unseen. B is restored to that, and a host joins on A, B and E.
+- If A has missed the joint step and the hosts go large, B is restored, and a host with the old list joins on A and B.
+- If they go small, the dead leader may have posted the large step unseen. D is restored to that, and a host joins on A, D and E, while the others count on B and C.
 
 Both runs have one restore, which the promises allow. So that case waits for a disk, or for the operator's `disk gone`, and no host holds the lease meanwhile.
+The wait after a power loss with one of the three down is not shown to be forced.
 
 The first leader still waits for every disk, and takes the change back if one stays away. That is always open to it, and an operator would rather not be given a new disk that is dead.
 

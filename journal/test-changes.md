@@ -1223,3 +1223,16 @@ The rates are of 0.5.0, on other values of `TENURE_SEED_SHIFT`. A second reader,
 | --- | --- | --- |
 | `test_two_rows_that_miss_their_failover…`, for `two-slow/100` | It ran one seed, which [A507](bugs/A507.md)'s fix redrew to 64.9 s, against 56. That is [O5](bugs/O5.md), and no regression: of 16 seeds, 0.5.0 misses on 3, by up to 65.8 s, and this code on 2, by up to 66.0. It now runs five. Three must meet both targets. None may fail over more than O5's 15 s late, have a p99 of 3 s afterwards, or reset a host: see lead [A511](leads/A511.md). | **Eased** for one seed, and four more are run. The old form, on many seeds, is an expected failure of O5. |
 | `ZeroedReceipt.ListsNoStoppedGuest…`, the open bug [R440](bugs/R440.md) | It zeroes the receipt 10 s later, as A507's fix mended it within 3 s. | The bug shows as before. |
+
+These expected what a fix has since changed. A second reader found each as strict, or moved by just that fix.
+
+| Test | Fix |
+| --- | --- |
+| `Resizing.RemovesNoDiskWhoseArrayMayHaveAnImage` | [K737](bugs/K737.md) |
+| `NodeLeases.AreOnlyForRoot…` | [K793](bugs/K793.md) |
+| `life_of_a_node` | [K795](bugs/K795.md) |
+| The clock of `tests/test_kubernetes_controller.py` | [K801](bugs/K801.md) |
+| `tests/test_libvirt_stale_starts.py` | [A301](bugs/A301.md) |
+| `tests/libvirt/luns.py` | [A302](bugs/A302.md) |
+| `tools/qemu/lvm.py` | [R104](bugs/R104.md) |
+| `test_a_name_is_granted_if_its_image_stays_missing`, which now expects the refusal | [K724](bugs/K724.md) |

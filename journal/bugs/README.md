@@ -938,7 +938,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [A411](A411.md) | 4 | fixed | Beside a dead array, a verdict of 0.5.0's stops each lease that names no disk | `HiddenHolders.OfAnOlderReleaseAreNotDrainedForOnADiskThatTheyHadLost` in `tools/sim/stories/hidden_holders_test.cc` |
 | [A412](A412.md) | 4 | fixed | Beside a dead array, an old doubt bars each offer once its presenter's daemon restarts | `HiddenHolders.BarNoLaterOfferThoughItsPresenterHasRestarted` in `tools/sim/stories/hidden_holders_test.cc` |
 | [A413](A413.md) | 4 | open | Beside a dead array, an ID that was reused under 0.5.0 stops each lease that names no disk | `HiddenTakers.OfAnOlderReleaseHoldUpNoLeaseOnceTheirIdHasAnHeir` in `tools/sim/open_bugs/hidden_takers_test.cc` |
-| [A414](A414.md) | 4 | fixed | A doubt keeps a guest down whose image is known to be on a sound array | `HiddenHolders.HoldUpNoTakerOfAnImageThatIsKnownToBeElsewhere` in `tools/sim/stories/hidden_holders_test.cc`; `test_a_guest_that_waits_for_an_array_holds_up_no_other` in `tests/test_ha.py` |
+| [A414](A414.md) | 4 | fixed | A doubt keeps a guest down whose image is known to be on a sound array | `HiddenHolders.HoldUpNoTakerOfAnImageThatIsKnownToBeElsewhere`, `HiddenHolders.AreDrainedForOnEachDiskThatATakerNames` in `tools/sim/stories/hidden_holders_test.cc`; `test_a_guest_that_waits_for_an_array_holds_up_no_other` in `tests/test_ha.py` |
 | [A502](A502.md) | 4 | open | Connections that keep breaking in mid-pulse, each within 2 s of the last, get the host reset | `AimedBreaks.ResetNoHost` in `tools/sim/open_bugs/aimed_breaks_test.cc`; `UnluckyDraws.ResetNoHostInAMinuteOfBreaks` in `tools/sim/open_bugs/unlucky_draws_test.cc` |
 | [A503](A503.md) | 4 | fixed | A daemon that takes over does not renew while a write to its folder hangs | `test_a_new_daemon_renews_while_a_write_to_its_folder_hangs` in `tests/test_stalled_starts.py` |
 | [A506](A506.md) | 4 | open | On disks that take up to 12 s for a write, a host may fail to leave | `SlowestLeaves.EndWithinAFenceTime` in `tools/sim/open_bugs/slowest_leaves_test.cc` |

@@ -104,12 +104,15 @@ Task<> Doubts::read_up(const Bid& bid) {
   for (const HostId id : ids) read_at_[id] = reading.started();
 }
 
-// A hidden holder wrote to the same image as any earlier one whose entry says where that is.
+// A hidden holder wrote to the same image as any earlier one whose entry says where that is. A
+// taker that names its disks knows better, as the image may have moved since.
 DiskSet Doubts::owed(const Bid& bid, HostId id) const {
   DiskSet image;
   for (const EarlierWriter& writer : bid.writers)
     image |= must_drain(writer.image_disks, bid.image_disks);
-  if (image.none() || !scheduler_.defends("a-known-image-narrows-a-doubt")) image = bid.image_disks;
+  const bool is_mapped = bid.image_disks != disks_.all();
+  if (is_mapped || image.none() || !scheduler_.defends("a-known-image-narrows-a-doubt"))
+    image = bid.image_disks;
   return bid.drains() & image & undrained_in_doubt(disks_, roster_, id);
 }
 

@@ -71,6 +71,13 @@ TEST(HiddenHolders, HoldUpNoTakerOfAnImageThatIsKnownToBeElsewhere) {
   EXPECT_THAT(cluster.await(cluster.ask(kRival, unmapped)), granted());
 }
 
+// The image may have gained that disk since the entry, under a holder that is hidden.
+TEST(HiddenHolders, AreDrainedForOnEachDiskThatATakerNames) {
+  UnwatchedDeath cluster;
+  const Ask grown{.lease = image_on(kB), .wait = 20s, .more_disks = DiskSet().set(kC)};
+  EXPECT_THAT(cluster.await(cluster.ask(kRival, grown)), Not(granted()));
+}
+
 // A401. The first reader's image is elsewhere.
 TEST(HiddenHolders, AreDrainedForByAReaderThatJoinsItsHostsShare) {
   ErasedUnderLeave cluster({});
