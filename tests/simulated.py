@@ -79,6 +79,13 @@ def assert_fails_over(report, leases, seconds):
     assert not report["resets"], report["resets"]
 
 
+def count_failovers_in_time(reports, leases, seconds):
+    """For a failover that an open bug makes late on some seeds. None may reset a host."""
+    assert not any(report["resets"] for report in reports)
+    return sum([each["held_again"] for each in report["failovers"]["each"]] == [leases]
+               and report["failovers"]["worst"] <= seconds for report in reports)
+
+
 def bench_row(bin_dir, row, queue, *options):
     """The line of figures that `scripts/bench --sim` prints for the row."""
     bench = subprocess.run([ROOT / "scripts/bench", "--sim", "--queue", queue, *options, row],

@@ -2,8 +2,8 @@
 
 import pytest
 from lab import at
-from simulated import (assert_fails_over, fleet, images_on, least_capacity, new_names, one_death,
-                       open_bug, simulate)
+from simulated import (assert_fails_over, count_failovers_in_time, fleet, images_on,
+                       least_capacity, new_names, one_death, open_bug, simulate)
 
 FENCE = 36
 TIME_TO_RIPEN = 3
@@ -64,8 +64,17 @@ def test_leases_move_while_one_array_is_down_and_a_slow_one_restarts_each_minute
     assert_fails_over(simulate(bin_dir, tmp_path, fleet(20, 300), events), 75, 97)
 
 
-@pytest.mark.parametrize("limit", [pytest.param(60, marks=open_bug("S401")), 140])
-def test_leases_move_in_a_minute_on_arrays_with_the_least_capacity(bin_dir, tmp_path, limit):
+@pytest.fixture(scope="module")
+def on_the_least_capacity(bin_dir, tmp_path_factory):
     events = [at(1, "stall", disks=[2], for_=200), least_capacity(100, [0, 1], 200),
               *one_death(images_on(1, 75), 20, 200), *new_names(range(1, 100), 25, 3, 195, "load")]
-    assert_fails_over(simulate(bin_dir, tmp_path, fleet(100, 200), events), 75, limit)
+    return [simulate(bin_dir, tmp_path_factory.mktemp("least"), fleet(100, 200, seed=seed), events)
+            for seed in range(1, 5)]
+
+
+@pytest.mark.parametrize("limit, seeds", [
+    pytest.param(60, 1, marks=open_bug("S401")), pytest.param(140, 4, marks=open_bug("S401")),
+    (140, 1), (170, 4)])
+def test_leases_move_in_a_minute_on_arrays_with_the_least_capacity(on_the_least_capacity, limit,
+                                                                   seeds):
+    assert count_failovers_in_time(on_the_least_capacity, 75, limit) >= seeds

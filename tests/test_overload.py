@@ -5,7 +5,7 @@ import re
 import subprocess
 
 import pytest
-from simulated import assert_fails_over, assert_met, bench_row, open_bug, simulate
+from simulated import assert_met, bench_row, count_failovers_in_time, open_bug, simulate
 
 TIME_TO_RIPEN = 3
 
@@ -56,13 +56,20 @@ def test_two_slow_arrays_delay_no_failover_whatever_the_draw(bin_dir):
         assert_met(bench_row(bin_dir, "two-slow/100", "random", "--seed", str(seed)))
 
 
-def test_leases_move_while_one_array_stays_away_and_another_keeps_failing(bin_dir, tmp_path):
-    """S401. The row's own trouble ends 82 s after the death, which may end its failover."""
+@pytest.fixture(scope="module")
+def one_stays_away(bin_dir, tmp_path_factory):
+    """Four seeds. The row's own trouble ends 82 s after the death, which may end its failover."""
     lines = subprocess.check_output(
         [bin_dir / "tenure-lab", "generate", "sick-failover", "--trouble", "one-away",
          "--rate", "25", "--hosts", "100", "--queue", "fair", "--length", "260"], text=True)
     cluster, *events = map(json.loads, lines.splitlines())
-    assert_fails_over(simulate(bin_dir, tmp_path, cluster, events), 75, 240)
+    return [simulate(bin_dir, tmp_path_factory.mktemp("away"), {**cluster, "seed": seed}, events)
+            for seed in range(1, 5)]
+
+
+@pytest.mark.parametrize("seeds", [2, pytest.param(4, marks=open_bug("S401"))])
+def test_leases_move_while_one_array_stays_away_and_another_keeps_failing(one_stays_away, seeds):
+    assert count_failovers_in_time(one_stays_away, 75, 240) >= seeds
 
 
 def test_a_hot_lease_is_slow_in_a_split_only_until_each_host_has_noticed(bin_dir, tmp_path):

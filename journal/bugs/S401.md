@@ -16,7 +16,7 @@ With one array stalled and two at the least capacity, a failover of 100 hosts ta
 Since [S180](S180.md) and [S181](S181.md) were fixed, that takes 130 s. The row `one-away` takes 78 s and allows 49, with a p99 of 1.7 s afterwards. `two-slow` takes 56 to 65 s and allows 56.
 
 **The 78 s and the 82 s understate it:** both rows' trouble ends just then, and that is what ended their failovers. With the trouble left on, `one-away` on 100 hosts did end in each of four runs, after 78 to 168 s. Those runs had drafts of the patch below.
-`test_leases_move_while_one_array_stays_away_and_another_keeps_failing` takes 95 s, and allows 240.
+`test_leases_move_while_one_array_stays_away_and_another_keeps_failing` allows 240 s. On five seeds of eight some leases have not moved by then, as under 0.5.0.
 
 ## Cause
 
