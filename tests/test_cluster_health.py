@@ -7,6 +7,7 @@ import signal
 from onlooker import disk_options, outside, take
 from small_cluster import PATIENCE, Host, eventually
 from test_disk_health import with_write_errors
+from test_lease_states import seconds_with_no_gap
 from test_status import stop
 
 # A host is late after 4 s, and no test lasts until a verdict.
@@ -119,6 +120,8 @@ def test_with_every_host_off_the_disks_show_no_age(cluster):
 def test_who_tells_a_dead_hosts_draining_lease_from_a_held_and_a_free_one(cluster):
     cluster.format("--renew", "1", "--fence", "10")
     alpha, beta = cluster.join("alpha", "beta")
+    # No name is free after a death that nobody watched: see the next test.
+    eventually(lambda: seconds_with_no_gap(cluster) >= 6)
     clients = [take(alpha, "vm"), take(beta, "own")]
     cluster.stop_disk(2)
     stop([alpha])
@@ -128,3 +131,18 @@ def test_who_tells_a_dead_hosts_draining_lease_from_a_held_and_a_free_one(cluste
             for names in (["own"], ["vm"], ["own", "vm"], ["vm", "free"])] == [0, 3, 3, 1]
     for client in clients:
         client.close()
+
+
+def test_who_calls_no_name_free_that_waits_for_a_death_which_nobody_watched(cluster):
+    cluster.format("--renew", "1", "--fence", "10")
+    [alpha] = cluster.join("alpha")
+    holder = take(alpha, "vm")
+    stop([alpha])
+    cluster.stop_disk(2)
+    [beta] = cluster.join("beta")
+
+    eventually(lambda: "vm: draining" in beta.tenure("who", "vm").stdout)
+    done = beta.tenure("who", "free")
+    assert done.returncode == 3 and "cannot rule out a holder" in done.stdout
+    assert beta.tenure("run", "free", "--wait", "3", "--", "true").returncode != 0
+    holder.close()
