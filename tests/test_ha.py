@@ -143,7 +143,7 @@ def test_a_new_service_settles_what_the_last_one_started(fleet):
     assert not fleet.is_lost(2, "vm")
 
 
-def test_a_guest_that_dies_before_it_hears_of_its_grant_is_tried_elsewhere(fleet, python_path):
+def kill_a_guest_that_awaits_its_answer(fleet, python_path, prelude=""):
     # Its child is the guest. Files tell that when to ask, and the command when to end.
     (fleet.folder / "start").write_text(f"""#!{sys.executable}
 import os, sys, time
@@ -157,6 +157,7 @@ if os.fork():
     sys.exit(await_file("end"))
 client = tenure.Client()
 first = client.acquire("first", wait=30)
+{prelude}
 os.symlink(str(os.getpid()), "pid")
 await_file("ask")
 client.acquire("vm", wait=30)
@@ -180,10 +181,27 @@ open("answered", "w").close()
     resource.prlimit(daemon, resource.RLIMIT_NOFILE, limits)
     assert not (fleet.folder / "answered").exists()
 
+
+def await_another_try(fleet):
     wait_until(lambda: fleet.is_lost(2, "vm"), "the guest to be lost again")
     (fleet.folder / "start").write_text(START)
     fleet.serve(2)
     fleet.await_running(("vm", 2))
+
+
+def test_a_guest_that_dies_before_it_hears_of_its_grant_is_tried_elsewhere(fleet, python_path):
+    kill_a_guest_that_awaits_its_answer(fleet, python_path)
+    await_another_try(fleet)
+
+
+def test_so_is_one_whose_answer_is_ready_between_its_death_and_its_release(fleet, python_path):
+    # The guest's own child holds the release back.
+    kill_a_guest_that_awaits_its_answer(fleet, python_path,
+                                        'if not os.fork(): await_file("leave"); os._exit(0)')
+    # Pages are dropped in order, so this answer comes after the guest's.
+    assert fleet.lab.run(1, "tenure", "run", "later", "--wait", "30", "--", "true").returncode == 0
+    (fleet.folder / "leave").touch()
+    await_another_try(fleet)
 
 
 def test_with_no_room_the_lesser_guest_waits_and_says_so(fleet):

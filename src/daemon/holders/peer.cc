@@ -282,6 +282,8 @@ void Peer::on_exit(std::function<void()> exited) {
            : peers_.turns_.add(lifetime_.guard(std::move(exited)));
 }
 
+bool Peer::is_doomed() { return !process_ || process_->is_doomed(); }
+
 void Peer::note_exit() {
   process_.reset();
   enclosure_.stop_surrounding();

@@ -86,6 +86,8 @@ class Peer {
   void on_exit(std::function<void()> exited);
   // As in Process. It is unset until then.
   std::optional<int> wait_status() const { return wait_status_; }
+  // As in Process.
+  bool is_doomed();
   // Runs when its descendants have exited too.
   void on_all_gone(std::function<void()> gone);
   // Hears whether a descendant may run in another PID namespace. An orphan there goes to that

@@ -6,7 +6,9 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <cstdlib>
 #include <cstring>
+#include <system_error>
 
 #include "platform/processes.h"
 #include "platform/procfs.h"
@@ -24,6 +26,18 @@ struct PidfdInfo {
   int32_t wait_status = 0;
 };
 
+// Linux shows it among the pending signals from the kill until the process is reaped.
+bool has_sigkill_pending(pid_t pid) try {
+  constexpr std::string_view kField = "\nShdPnd:";
+  const std::string status = procfs::text_of(fmt::format("/proc/{}/status", pid));
+  const size_t field = status.find(kField);
+  if (field == std::string::npos) return false;
+  const uint64_t pending = std::strtoull(&status[field + kField.size()], nullptr, 16);
+  return (pending & (uint64_t{1} << (SIGKILL - 1))) != 0;
+} catch (const std::system_error&) {
+  return false;
+}
+
 }  // namespace
 
 Result<std::unique_ptr<Process>> Process::open(asio::io_context& io, pid_t pid) {
@@ -38,6 +52,9 @@ bool Process::exited() {
   pollfd event{pidfd_.native_handle(), POLLIN, 0};
   return poll(&event, 1, 0) == 1;
 }
+
+// The pidfd is asked last, since the number may be another process's once this one has exited.
+bool Process::is_doomed() { return has_sigkill_pending(pid_) || exited(); }
 
 // /proc has it until the process is reaped, and the pidfd from then on.
 std::optional<int> Process::wait_status() {

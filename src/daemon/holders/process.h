@@ -22,6 +22,8 @@ class Process {
   pid_t pid() const { return pid_; }
   // True once every thread has ended. The kernel finishes a thread's direct I/O first.
   bool exited();
+  // Whether it has exited, or has been sent SIGKILL. On a busy host, an exit comes long after that.
+  bool is_doomed();
   // As waitpid would give it, once it has exited. Before Linux 6.15, that is lost with its reaping.
   std::optional<int> wait_status();
   void on_exit(std::function<void()> exited);

@@ -361,7 +361,9 @@ void Session::send_decisions(wire::Id id, size_t most) {
   unsent.erase(unsent.begin(), end);
   for (wire::Decision& decision : reply.decisions) {
     if (valid_us == 0 && !decision.error) decision = {decision.index, 0, expired_error()};
-    if (const auto lost = open->second.were_lost.extract(decision.index); lost && !decision.error) {
+    // A guest that will never read its answer must not pass for one that runs.
+    if (const auto lost = open->second.were_lost.extract(decision.index);
+        lost && !decision.error && !peer_->is_doomed()) {
       host_.lost().note_taker(lost.mapped(), Taker::kRuns);
       if (const Rescuers::Rescuer* const rescuer = host_.rescuers().of(lost.mapped())) {
         reply.rescues.push_back(decision.index);
