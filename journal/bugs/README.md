@@ -10,7 +10,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 
 <!-- scripts/ledger writes this. -->
 
-1146 fixed, 108 open, 33 no fix possible.
+1148 fixed, 108 open, 33 no fix possible.
 
 | Bug | Rank | Status | What went wrong | Test |
 | --- | --- | --- | --- | --- |
@@ -515,6 +515,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [A611](A611.md) | 3 | open | A host that is down cannot be cordoned after a maintenance, or once its ID has been taken | `AbsentHosts.CanBeCordonedAfterAMaintenance` in `tools/sim/open_bugs/after_maintenance_test.cc` |
 | [A613](A613.md) | 3 | fixed | A crash of the daemon makes `AsyncClient` forget a cancel | `Unanswered.KeepsACancelForAsLongAsItsRequest` in `src/client/unanswered_test.cc` |
 | [A614](A614.md) | 3 | open | Two bad sectors of a free host ID stop every grant | `BadRecords.OfAFreeIdHoldUpNoAcquireBesideABadDoor` in `tools/sim/open_bugs/bad_records_test.cc` |
+| [A635](A635.md) | 3 | fixed | A rescued guest that is answered just after its death stays down | `test_so_is_one_whose_answer_is_ready_between_its_death_and_its_release`, `test_a_guest_that_dies_before_it_hears_of_its_grant_is_tried_elsewhere` in `tests/test_ha.py` |
 | [C1](C1.md) | 3 | fixed | While a disk is down, one bad record of an ID that has no verdict holds up every acquire | `BadRecords.OfAHostThatHasJustDiedHoldUpNoAcquire`, `BadRecordsOfTheDead.DelayNoFailoverAndHoldUpNoUnmappedLease`, `BadRecordsOfTheDead.HideNoLastGrant` in `tools/sim/stories/dead_records_test.cc`; `BadRecords.OfAnIdThatNobodyWonHoldUpNoAcquire` in `tools/sim/stories/unwon_records_test.cc` |
 | [D11](D11.md) | 3 | fixed | Any local user can stall the daemon with Unix sockets, or forge a holder's | `test_a_strangers_socket_name_does_not_pass_for_a_holders_old_socket` in `tests/test_strangers.py` |
 | [D12](D12.md) | 3 | fixed | Requests that wait for the disks have no limit | `test_requests_that_wait_for_the_disks_count_against_their_user` in `tests/test_floods.py` |
@@ -1262,6 +1263,7 @@ To change a row, edit the head of the bug's file and run `scripts/ledger`.
 | [Z94](Z94.md) | 4 | fixed | A joiner that has a voucher before its first audit waits for minutes | `BootingHost.JoinsALargeClusterSoonWhileAnArrayIsDown` in `tools/sim/stories/boots_test.cc` |
 | [Z95](Z95.md) | 4 | fixed | A failover is late while one array flaps and some host lacks another | `UnsureWinners.KeepOutNoHostThatHasEveryArray` in `tools/sim/stories/unsure_winners_test.cc`; `test_a_flapping_array_delays_no_failover_on_other_seeds` in `tests/test_crossed_faults.py` |
 | [A504](A504.md) | 5 | fixed | An open bug's test can hide two holders | `Breaches.AreNamedUnlessTheyAreTheTestsOwnBug`, `Breaches.OneThatIsExpectedMustShowAndExcusesNoOther` in `tools/sim/breaches_test.cc` |
+| [A630](A630.md) | 5 | fixed | A test expects a free name after a death that no host watched | `test_who_tells_a_dead_hosts_draining_lease_from_a_held_and_a_free_one`, `test_who_calls_no_name_free_that_waits_for_a_death_which_nobody_watched` in `tests/test_cluster_health.py` |
 | [C2](C2.md) | 5 | fixed | A test's disk could lose its port to another test | `test_a_black_box_disk_keeps_its_port_while_it_is_down` in `tests/test_rig.py` |
 | [G5](G5.md) | 5 | fixed | Fault tests were weakened, and not restored | `Generators.ChaosAsksForEveryLeaseBeforeItsLastPowerCut` in `tools/judge/generators/generators_test.cc`; `test_starved_arrays_reset_nobody`, `test_starved_arrays_meet_their_targets` in `tests/slow/test_sick_rows.py` |
 | [G7](G7.md) | 5 | fixed | A test's disk server died now and then, and failed CI | `test_a_disk_outlives_clients_that_hang_up`, `test_only_the_rig_starts_an_nbdkit_that_listens` in `tests/test_rig.py` |
