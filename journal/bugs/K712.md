@@ -24,3 +24,5 @@ A third value, "not known", was not added to the stored set. It would need a new
 ## Cost
 
 Such a lease is unmapped: its takeover waits for every array. [A600](A600.md) is what this leaves. A taker or a holder's host that still runs 0.5.0 has the old fault, so remove disks only once every host is upgraded.
+
+The first fix made the daemon drain every array after a failed write under an unmapped name, though it knew the device's. `test_an_unmapped_name_drains_the_array_of_a_device_that_has_failed` showed that.

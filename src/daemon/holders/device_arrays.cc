@@ -70,9 +70,14 @@ DeviceArrays::DeviceArrays(const LockDisks& lock_disks, const ImageMap& map)
   }
 }
 
-bool DeviceArrays::is_on_none_of(DiskSet disks, dev_t device) const {
+DiskSet DeviceArrays::known_for(dev_t device) const {
   DiskSet known = disks_beside(block_devices::folder_of(device), lock_disks_).value_or(DiskSet());
   if (const auto mapped = mapped_.find(device); mapped != mapped_.end()) known |= mapped->second;
+  return known;
+}
+
+bool DeviceArrays::is_on_none_of(DiskSet disks, dev_t device) const {
+  const DiskSet known = known_for(device);
   return arrays_.knows(disks) && known.any() && (known & disks).none();
 }
 

@@ -21,6 +21,8 @@ class DeviceArrays {
   // It lists all of /dev, and throws std::system_error if it cannot.
   DeviceArrays(const LockDisks& lock_disks, const ImageMap& map);
 
+  // None if nothing shows the device's array.
+  DiskSet known_for(dev_t device) const;
   // False if nothing shows the device's array, or if one of a lease's `disks` has left.
   bool is_on_none_of(DiskSet disks, dev_t device) const;
   // Whether no other host can reach it. If a lock disk looks local, the hosts share such things,

@@ -139,9 +139,9 @@ std::optional<DiskSet> LateWrites::arrays_within_reach(ledger::Id ledger) const 
   const DeviceArrays arrays(lock_disks_, image_map_);
   std::erase_if(devices, std::bind_front(&DeviceArrays::is_local, &arrays));
   DiskSet disks;
-  for (size_t disk = 0; disk < disks.size(); ++disk) {
-    disks[disk] = !std::ranges::all_of(
-        devices, [&](dev_t device) { return arrays.is_on_none_of(DiskSet().set(disk), device); });
+  for (const dev_t device : devices) {
+    const DiskSet known = arrays.known_for(device);
+    disks |= known.any() ? known : ~DiskSet();
   }
   return disks;
 } catch (const std::system_error&) {
