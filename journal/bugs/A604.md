@@ -18,3 +18,5 @@ Only the C interface turned cancellation off, so a C++ call could unwind from an
 A call can be cancelled only as it sleeps, and takes the mutex again before it unwinds. An acquire then gives up what it was granted. A release, a rescue, a Guard and the client's opening and closing run to their ends.
 
 The first fix turned cancellation off throughout. The tester's script then hung, as would any program that cancels a thread which waits for a lease.
+
+The first test cancelled the thread inside `ppoll`, and now and then failed under TSan, whose reports showed that thread with no mutex. It seems that TSan ignores a thread's locks once it has unwound from a blocking call. The test now cancels it just after that call, where the same unwinding follows.

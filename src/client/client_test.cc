@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <atomic>
 #include <future>
 #include <thread>
 
@@ -213,11 +214,20 @@ TEST_F(ClientTest, AsksAgainForALeaderWhileAClaimIsUndecided) {
 
 // A604.
 TEST_F(ClientTest, ACancelledThreadGivesUpWhatItHasNotHeardOf) {
-  std::jthread thread([&] { client->acquire_each({{"early"}, {"late"}}, kWaitForever); });
+  // This runs in the wait, beside its ppoll. TSan sees no lock that a thread takes after it has
+  // been cancelled inside that call.
+  std::atomic<bool> is_due = false;
+  const Canceller cancels_the_thread([&] {
+    if (is_due) pthread_cancel(pthread_self());
+    pthread_testcancel();
+    return false;
+  });
+  std::jthread thread(
+      [&] { client->acquire_each({{"early"}, {"late"}}, kWaitForever, &cancels_the_thread); });
   const wire::Id id = expect<wire::Acquire>().id;
   answer(wire::Decisions{id, kHour, {{0, 7}}});
   sync();
-  pthread_cancel(thread.native_handle());
+  is_due = true;
   thread.join();
   EXPECT_EQ(expect<wire::Abandon>().id, id);
   const auto release = expect<wire::Release>();
